@@ -71,7 +71,7 @@ So it was not built. But at 4,000 tables the harm is too small to prove a limit,
 
 **Decoding fails because of the catalog.** Such an error can come before the output plugin is asked, so no choice of publications avoids it. The transaction can only be passed over whole, with its messages about DDL.
 Take two histories in which it is equally unreadable. In one it has moved an excluded column to a captured name, or rewritten a table, and in the other it has not. Later changes look the same in both, so to emit them would leak or be wrong in the first.
-They can pass again only once each table has been described and read anew, which is the present gap.
+They can pass again only once each table has been described and read anew, which is the present gap. Where nothing is excluded, [they now pass](bugs/undecodable-commit-took-later-ones.md).
 
 **A right goes and comes back.** What is committed without the right must not be emitted, so a gap is certain. If the right returns with a membership or an attribute, no event trigger fires, and the log does not show where. Only a node's later look can end that gap.
 After a plain `GRANT` the trigger announces the table, and [the gap ends there](bugs/gap-outlasted-a-grant.md). That was built after the check below, as was a test of the membership.
@@ -94,6 +94,18 @@ What was rejected stays a bug. The last two cases have their marked tests again:
 
 `SourceLimitsIT` proves exact rows by `verify`. It took any gap for the announcement, even one elsewhere in the log. It now demands one that reaches the lost commit.
 All nine of its tests then passed once on PostgreSQL 17 and once on 18.
+
+### After an undecodable transaction
+
+Both of those tests now pass, the first as `anUndecodableCommitCostsNoLaterCommit`. These remainders have not been judged yet.
+
+| case | argument | test |
+|---|---|---|
+| The lost transaction made, renamed or reshaped the table. | An event needs its table's key, column ids and grants as they stood. Only the lost message had them, as the server's own description has none. Take two histories in which that transaction gives a new table different keys, and a later one drops the table: the readable log and the catalog are alike. Where no later DDL follows, the present catalog would serve. To know that takes a second reading of the whole backlog, and each relay could find another answer. **That was not built, and is not shown impossible.** | `LaterCommitsIT.tablesThatAnUndecodableTransactionRenamesOrReshapesHaveAGapAndEndExact` |
+| The role has lost a right since the slot's `restart_lsn`. | This is the accepted case of a pipeline that excludes something. The lost transaction may hold the `REVOKE`, and a later `GRANT` wipes its trace from the catalog. | `UndecodableLogIT.noLaterCommitPassesIfAnUndecodableOneMayHaveTakenARight` |
+| A sound commit lies between two failing ones, on 15 or later, and nobody has `pg_read_all_stats`. | A stream does not say which commit failed, so two look alike. A copy of the slot could tell them apart, if a slot is free. | `UndecodableLogIT.anUndecodableCommitIsFoundWithoutTheServersStatistics` has one failure only. |
+| It follows over 32 failures in a row, and precedes another. | Each failure costs three streams, which read the log from `restart_lsn`. After a move to another tablespace every unread commit fails, so one by one all output would stand still for a time that grows with the square of the backlog. This is ruled out by its harm, and not by logic. | `UndecodableLogIT.aLongRunOfUndecodableCommitsCostsNoLaterCommit` |
+| A `GRANT` is prepared, and its table has DDL or the relay restarts before its commit. | No trigger runs at that commit. [Its description may then be outdated](bugs/gap-outlasted-a-grant.md), and to believe it could leak. | `RegrantsIT.aGrantDoesNotUndoARevokeThatCommitsBeforeIt` |
 
 ## Left to try
 

@@ -63,8 +63,63 @@ class LaterCommitsIT {
     assertThat(lane("u").gap()).isNull();
   }
 
+  @Test
+  void anUndecodableTransactionCostsNoOtherAnEvent() {
+    server.execute("INSERT INTO t VALUES (1, 'before')");
+    long beforeLoss = position();
+    commitUndecodably("ALTER TABLE u ALTER label TYPE tag USING 'rewritten'");
+    long afterLoss = position();
+    server.execute("INSERT INTO t VALUES (2, 'between')");
+    commitUndecodably("CREATE TABLE v (LIKE u); INSERT INTO v VALUES (1)");
+    server.execute("INSERT INTO t VALUES (3, 'after')", "INSERT INTO u VALUES (3, 'after')");
+
+    startAndAwaitExact("t");
+
+    assertThat(events("t")).containsExactly("before", "between", "after");
+    assertThat(events("u")).containsExactly("after");
+    assertThat(lane("t").gap().stretches())
+        .anyMatch(gap -> gap.from() <= beforeLoss && gap.to() >= afterLoss);
+    awaitExact("v");
+    assertThat(rig.run("verify").succeeded().out()).startsWith("Exact: 3 tables");
+  }
+
+  /** Only a node can describe those tables again. */
+  @Test
+  void tablesThatAnUndecodableTransactionRenamesOrReshapesHaveAGapAndEndExact() {
+    commitUndecodably(
+        "ALTER TABLE t ADD m int; ALTER TABLE u RENAME TO v; CREATE TABLE u (LIKE v)");
+    long beforeInserts = position();
+    server.execute(
+        "INSERT INTO t VALUES (1, 'wider'); INSERT INTO v VALUES (1, 'renamed'); INSERT INTO u VALUES (1, 'new')");
+    long afterInserts = position();
+
+    startAndAwaitExact("t");
+
+    for (String table : List.of("t", "u", "v")) {
+      awaitExact(table);
+      assertThat(events(table)).isEmpty();
+      assertThat(lane(table).gap().stretches())
+          .anyMatch(gap -> gap.from() <= beforeInserts && gap.to() >= afterInserts);
+    }
+  }
+
+  /** The type has no output function at the time of one insert. */
+  private void commitUndecodably(String ddl) {
+    server.execute(
+        """
+        UPDATE pg_type SET typoutput = 999999 WHERE typname = 'tag';
+        INSERT INTO t SELECT min(n) - 1, 'lost' FROM t;
+        UPDATE pg_type SET typoutput = 'textout'::regproc WHERE typname = 'tag';
+        """
+            + ddl);
+  }
+
   private void startAndAwaitExact(String withGap) {
     rig.startNodes();
+    awaitExact(withGap);
+  }
+
+  private void awaitExact(String withGap) {
     rig.watch()
         .await(
             withGap + " is repaired",

@@ -353,6 +353,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       case Mark.Heartbeat heartbeat -> heartbeat(heartbeat);
       case Mark.Unsent(long above) ->
           lanes.all().forEach(lane -> apply(lane, _ -> SourceChanges.unsent(lane, above)));
+      case Mark.Undecoded lost -> undecoded(lost);
       case Mark.PauseAll pause -> {
         shard.paused = pause.paused();
         if (!pause.paused()) {
@@ -370,6 +371,15 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       case Mark.Obsolete _ -> {}
       case Mark.ForTable one -> markTable(one);
     }
+  }
+
+  private void undecoded(Mark.Undecoded lost) {
+    Set<Mark.Undecoded.Name> ended = Set.copyOf(lost.ended());
+    for (LaneState lane : lanes.all()) {
+      apply(lane, _ -> SourceChanges.undecoded(lane, lost.above(), ended));
+    }
+    gap.open(lost.above());
+    loseTrack();
   }
 
   private void pause(TableName table, boolean paused) {

@@ -1,6 +1,7 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
@@ -9,6 +10,7 @@ import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.source.Description;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /** Decides what truncates and DDL mean for a lane. DDL never takes a row back. */
 final class SourceChanges {
@@ -50,6 +52,23 @@ final class SourceChanges {
     if (lane.events().following()) {
       lane.announceGap(above, lane.shard.pos());
       lane.freeze();
+    }
+  }
+
+  /**
+   * As a gap in the log, but a table that has kept its name goes on having events. The lost DDL may
+   * have taken it out of the log, so its gap stays open until its next start.
+   */
+  static void undecoded(LaneState lane, long above, Set<Mark.Undecoded.Name> ended) {
+    boolean goesOn =
+        lane.events().following()
+            && !ended.contains(
+                new Mark.Undecoded.Name(
+                    lane.table().capture().shape().relation(), lane.placement.table()));
+    lane.interrupt(above);
+    lane.announceGap(above, lane.shard.pos());
+    if (goesOn) {
+      lane.note(new Events.Start(false));
     }
   }
 

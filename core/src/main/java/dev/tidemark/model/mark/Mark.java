@@ -18,6 +18,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,17 @@ public sealed interface Mark {
    * to here. They may be of any table. All DDL is there. A tail puts this in their place.
    */
   record Unsent(long above) implements Mark {}
+
+  /**
+   * The source has passed over whole transactions above this position, with their DDL. Later
+   * changes come, but a table may have ceased to be logged. A tail puts this in the next commit.
+   *
+   * @param ended the names that their relations may have lost there
+   */
+  record Undecoded(long above, List<Name> ended) implements Mark {
+    /** A name that this relation has had. */
+    public record Name(long relation, TableName table) {}
+  }
 
   /** Pauses or resumes the copying of every table, future ones included. */
   record PauseAll(boolean paused) implements Mark {}

@@ -116,8 +116,18 @@ public final class LogGates {
 
   /** The relations that have a way into the journal. */
   public Set<Long> followed() {
+    return followedNames().keySet();
+  }
+
+  /** The same, with the names under which they have it. */
+  public Map<Long, Set<TableName>> followedNames() {
     reload();
-    return routed().keySet();
+    return routed();
+  }
+
+  /** Whether any column is excluded, by this node's config or by a gate. */
+  public boolean excludesAny() {
+    return rules().excludesAny() || gates.latest().excludesAny();
   }
 
   /**

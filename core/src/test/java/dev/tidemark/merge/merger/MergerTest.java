@@ -230,6 +230,29 @@ class MergerTest {
   }
 
   @Test
+  void changesAfterAnUndecodedTransactionAreEventsWhileItsGapStaysOpen() {
+    long above = txid;
+    mark(new Mark.Undecoded(above, List.of()));
+    change(null, row(1, 0));
+
+    LaneProgress lane = merger.report(txid, true).lanes().getFirst();
+    assertThat(lane.state()).isEqualTo(TableState.PENDING);
+    assertThat(lane.gap().from()).isEqualTo(above);
+    assertThat(merger.save().lanes().getFirst().events()).isEqualTo(new Events.Joining(above));
+    assertThat(merger.report(txid, true).gap().from()).isEqualTo(above);
+    assertThat(mirror.early).isOne();
+  }
+
+  @Test
+  void aTableThatAnUndecodedTransactionMayHaveRenamedHasNoEventsUnderItsFormerName() {
+    mark(new Mark.Undecoded(txid, List.of(new Mark.Undecoded.Name(RELATION, PLACEMENT.table()))));
+    change(null, row(1, 0));
+
+    assertThat(merger.report(txid, true).lanes().getFirst().gap()).isNotNull();
+    assertThat(mirror.early).isZero();
+  }
+
+  @Test
   void aChangeWhoseChunkValueHasNoOrderIsStillAnEvent() {
     high(seeingAll(), Chunk.of(new Range(List.of(), List.of("5"))), Map.of(row(1, 0), 1L));
     change(null, Image.of(List.of("unknown", "0")));

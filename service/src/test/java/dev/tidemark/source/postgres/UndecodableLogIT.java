@@ -4,13 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
-import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.TestDatabase.Client;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
@@ -20,8 +22,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,44 +67,163 @@ class UndecodableLogIT {
   }
 
   @Test
-  void anErrorThatComesBackAtOnePlaceIsPassedOver() throws IOException {
-    database.execute("INSERT INTO t VALUES (1)");
-    long written = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
+  void aPipelineThatExcludesTablesReplacesItsSlotAtAnUndecodableCommit() throws IOException {
+    database.patterns = new SourceOptions.Patterns(List.of("*"), List.of("hidden.*"));
 
-    moveTheDatabaseAndFailThrice(() -> {});
-
-    LogTail tail = database.log().tail();
-    assertThat(tail.start()).isGreaterThan(written);
-    database.execute("INSERT INTO t VALUES (2)");
-    assertThat(LogRecorder.readable(database.replay(shape), 1)).isEqualTo(Map.of(List.of("2"), 1L));
+    assertThatTheSlotIsReplaced();
   }
 
   @Test
-  @KnownIssue("a change that the catalog cannot explain takes later commits with it")
-  void andCostsNoLaterCommit() throws IOException {
-    database.execute("INSERT INTO t VALUES (1)");
+  void aPipelineThatExcludesAColumnReplacesItsSlotAtAnUndecodableCommit() throws IOException {
+    database.exclude("imports", Set.of("line"));
 
-    moveTheDatabaseAndFailThrice(() -> database.execute("INSERT INTO t VALUES (2)"));
-
-    assertThat(LogRecorder.readable(database.replay(shape), 1)).containsKey(List.of("2"));
+    assertThatTheSlotIsReplaced();
   }
 
-  private void moveTheDatabaseAndFailThrice(Runnable afterTheMove) throws IOException {
-    database.disconnect();
-    Path disk = Files.createDirectory(SERVER.dataDirectory().resolveSibling(database.name));
-    SERVER.giveToServer(disk);
-    SERVER.execute(
-        "CREATE TABLESPACE %s LOCATION '%s'".formatted(database.name, disk),
-        "ALTER DATABASE %s SET TABLESPACE %1$s".formatted(database.name));
-    afterTheMove.run();
-    database.session().mark(List.of(MARK));
-    Source source = database.source();
+  @Test
+  void anUndecodableCommitCostsNoLaterCommit() throws IOException {
+    database.execute("INSERT INTO t VALUES (1)");
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)");
 
-    for (int tries = 0; tries < 3; tries++) {
+    assertThat(story(readAtTheThirdTry(database.source()))).containsExactly("lost", "2");
+  }
+
+  /** A table in a tablespace of its own can still be decoded. */
+  @Test
+  void commitsBetweenUndecodableOnesAreDeliveredAlikeByEveryTail() throws IOException {
+    database.execute("ALTER TABLE t SET TABLESPACE " + newTablespace("own"));
+    List<String> expected = new ArrayList<>();
+    for (int n = 1; n <= 12; n++) {
+      for (int lost = 0; lost <= n % 3; lost++) {
+        Client writer = database.client().execute("BEGIN", "INSERT INTO imports VALUES ('lost')");
+        // Then the commit record follows the header of a segment.
+        writer.execute(n % 4 == 0 ? "SELECT pg_switch_wal()" : "SELECT 1", "COMMIT").close();
+      }
+      database.execute("INSERT INTO t VALUES (%d)".formatted(n));
+      expected.addAll(List.of("lost", String.valueOf(n)));
+    }
+    moveTheDatabase();
+
+    List<LogRecorder.Commit> first = readAtTheThirdTry(database.source());
+
+    assertThat(story(first)).isEqualTo(expected);
+    assertThat(readAtTheThirdTry(database.source()))
+        .startsWith(first.toArray(LogRecorder.Commit[]::new));
+  }
+
+  @Test
+  void aLongRunOfUndecodableCommitsCostsNoLaterCommit() throws IOException {
+    database.execute(
+        "SET synchronous_commit = off",
+        "DO $$ BEGIN FOR n IN 1..20000 LOOP INSERT INTO t VALUES (1); COMMIT; END LOOP; END $$");
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)");
+
+    assertThat(story(readAtTheThirdTry(database.source()))).containsExactly("lost", "2");
+  }
+
+  @Test
+  void anUndecodableCommitIsFoundWithoutTheServersStatistics() throws IOException {
+    Administrator administrator = new Administrator(database);
+    database.disconnect();
+    administrator.setUp();
+    database.execute(
+        Names.of(database.name)
+            .sql("ALTER FUNCTION @name@.decoded_until OWNER TO " + administrator.role()),
+        "INSERT INTO t VALUES (1)");
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)");
+
+    assertThat(story(readAtTheThirdTry(administrator.source()))).containsExactly("lost", "2");
+  }
+
+  @Test
+  void noLaterCommitPassesIfAnUndecodableOneMayHaveTakenARight() throws IOException {
+    Administrator administrator = new Administrator(database);
+    database.disconnect();
+    administrator.setUp();
+    database.execute("INSERT INTO t VALUES (1); REVOKE SELECT ON t FROM " + administrator.role());
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)", "GRANT SELECT ON t TO " + administrator.role());
+
+    assertThatThrownBy(() -> readAtTheThirdTry(administrator.source()))
+        .hasMessageContaining("the log is passed over");
+  }
+
+  @Test
+  void onlyTheNamesThatAnUndecodableCommitHasEndedAreTold() throws IOException {
+    database.route(database.session());
+    database.execute("INSERT INTO t VALUES (1); ALTER TABLE t RENAME TO u");
+    moveTheDatabase();
+    database.execute(
+        "INSERT INTO u VALUES (2)", "INSERT INTO imports VALUES ('a')", "DROP TABLE imports");
+
+    assertThat(readAtTheThirdTry(database.source()))
+        .flatMap(LogRecorder.Commit::events)
+        .flatMap(event -> undecoded(event).stream().flatMap(mark -> mark.ended().stream()).toList())
+        .containsExactly(new Mark.Undecoded.Name(shape.relation(), shape.name()));
+  }
+
+  private void assertThatTheSlotIsReplaced() throws IOException {
+    database.execute("INSERT INTO t VALUES (1)");
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)");
+    long written = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
+
+    assertThatThrownBy(() -> readAtTheThirdTry(database.source()))
+        .hasMessageContainingAll("could not map", "the log is passed over");
+
+    assertThat(database.log().tail().start()).isGreaterThan(written);
+    database.route(database.session());
+    database.execute("INSERT INTO t VALUES (3)");
+    assertThat(LogRecorder.readable(database.replay(shape), 1)).isEqualTo(Map.of(List.of("3"), 1L));
+  }
+
+  /** The server can then decode no earlier change in the database's former tablespace. */
+  private void moveTheDatabase() throws IOException {
+    database.disconnect();
+    SERVER.execute(
+        "ALTER DATABASE %s SET TABLESPACE %s".formatted(database.name, newTablespace("next")));
+  }
+
+  private String newTablespace(String suffix) throws IOException {
+    String name = database.name + suffix;
+    Path disk = Files.createDirectory(SERVER.dataDirectory().resolveSibling(name));
+    SERVER.giveToServer(disk);
+    SERVER.execute("CREATE TABLESPACE %s LOCATION '%s'".formatted(name, disk));
+    return name;
+  }
+
+  private List<LogRecorder.Commit> readAtTheThirdTry(Source source) {
+    try (Session session = source.connect("test")) {
+      session.mark(List.of(MARK));
+    }
+    for (int tries = 0; tries < 2; tries++) {
       try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
         assertThatThrownBy(() -> log.through(MARK)).hasMessageContaining("could not map");
       }
     }
+    try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
+      return log.through(MARK);
+    }
+  }
+
+  /** The value of each insert, and "lost" where transactions were passed over. */
+  private static List<String> story(List<LogRecorder.Commit> commits) {
+    return commits.stream()
+        .flatMap(commit -> commit.events().stream())
+        .flatMap(event ->
+            event instanceof LogRecorder.Changed row
+                ? Image.values(row.after(), 1).stream()
+                : undecoded(event).map(_ -> "lost").stream())
+        .toList();
+  }
+
+  private static Optional<Mark.Undecoded> undecoded(LogRecorder.Event event) {
+    return event instanceof LogRecorder.Marked(Slice bytes) && bytes.text().contains("Undecoded")
+        ? Optional.of((Mark.Undecoded) Mark.decode(bytes))
+        : Optional.empty();
   }
 
   @Test

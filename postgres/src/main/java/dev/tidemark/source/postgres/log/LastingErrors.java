@@ -38,6 +38,20 @@ public final class LastingErrors {
         : Optional.empty();
   }
 
+  /** Whether the catalog or a malformed value keeps the server from decoding a transaction. */
+  static boolean isUndecodable(SourceException error) {
+    return unprintable(error).isEmpty()
+        && (ServerErrors.isMissingFromCatalog(error) || ServerErrors.isCausedByData(error));
+  }
+
+  /** The same, for a stream that only looks ahead. Throws an error that does not lie in the log. */
+  static boolean isUndecodableOrThrow(SourceException error) {
+    if (!isUndecodable(error) && unprintable(error).isEmpty()) {
+      throw error;
+    }
+    return isUndecodable(error);
+  }
+
   /**
    * Says what is wrong if the error will last. {@code pos} is that of the last commit before it.
    */
@@ -46,8 +60,7 @@ public final class LastingErrors {
     if (unprintable.isPresent() || ServerErrors.isIntervention(error)) {
       return unprintable;
     }
-    boolean inTheLog =
-        ServerErrors.isMissingFromCatalog(error) || ServerErrors.isCausedByData(error);
+    boolean inTheLog = isUndecodable(error);
     // The text of other errors can differ from try to try, as with the name of a file.
     String message = String.valueOf(error.getMessage());
     Failure failure = new Failure(pos, inTheLog ? message : ServerErrors.state(error));

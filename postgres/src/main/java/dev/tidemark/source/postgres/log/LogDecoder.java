@@ -23,6 +23,7 @@ final class LogDecoder implements AutoCloseable {
   private final TransactionBuffer transaction;
   private final LogGates gates;
   private final UnsentRows unsent;
+  private final UndecodedCommits undecoded;
   private long deliveredPos;
   private long txid;
   private long beginPos;
@@ -38,7 +39,9 @@ final class LogDecoder implements AutoCloseable {
       SourceOptions options,
       long startPos,
       long recentTxid,
-      UnsentRows unsent) {
+      UnsentRows unsent,
+      UndecodedCommits undecoded) {
+    this.undecoded = undecoded;
     this.unsent = unsent;
     this.gates = gates;
     Relations relations = new Relations(gates);
@@ -89,6 +92,7 @@ final class LogDecoder implements AutoCloseable {
         gates.begin(beginPos);
         wire.skip(Long.BYTES);
         txid = widen(wire.readInt(), txid);
+        undecoded.tell(transaction);
         unsent.tell(transaction, true);
       }
       case 'C' -> commit(listener);
@@ -125,6 +129,7 @@ final class LogDecoder implements AutoCloseable {
     wire.skip(1 + Long.BYTES);
     commitPos = wire.readLong();
     commitMicros = wire.readLong() + EPOCH_MICROS;
+    undecoded.committed();
     unsent.committed(beginPos);
     if (transaction.deliver(listener, commitPos, txid, commitMicros)) {
       deliveredPos = commitPos;

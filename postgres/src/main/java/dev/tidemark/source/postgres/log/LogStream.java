@@ -9,6 +9,7 @@ import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.postgresql.replication.LogSequenceNumber;
 
@@ -48,7 +49,13 @@ final class LogStream implements AutoCloseable {
     LogDecoder open(Wire wire, LogText text, long start);
   }
 
+  /** Is given each of {@code pgoutput}'s messages, and may read its body. */
+  interface Skimmer {
+    boolean hasEnough(int type, Wire body, LogText text);
+  }
+
   private final Database database;
+  private final LogText text;
   private final long senderPid;
   private final long start;
   private final Wire wire;
@@ -58,6 +65,7 @@ final class LogStream implements AutoCloseable {
   private final LogDecoder decoder;
   private final Thread pinger;
   private volatile long received;
+  private boolean endedByServer;
   private long unheardUntilNanos = System.nanoTime();
 
   /** It gives the commits above {@code start}, with the rows of these publications. */
@@ -76,7 +84,7 @@ final class LogStream implements AutoCloseable {
     database.execute(RAISE_DECODING_MEMORY);
     database.execute(
         "SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
-    LogText text = LogText.of(database);
+    text = LogText.of(database);
     wire = database.wire();
     wire.narrowIfNear();
     wire.pauseBy(pause::nextMicros);
@@ -143,11 +151,37 @@ final class LogStream implements AutoCloseable {
     int bytes = wire.bodyBytesLeft();
     switch (type) {
       case 'd' -> receive(listener);
-      case 'E' -> throw new Ended(wire.readError(), true);
-      case 'c', 'C' -> throw new SourceException("PostgreSQL is shutting down");
+      case 'E' -> throw new Ended(readError(), true);
+      case 'c', 'C' -> throw shuttingDown();
       default -> {}
     }
     return bytes;
+  }
+
+  /**
+   * Uses the stream up with no decoder, until the skimmer has seen enough or the log has reached
+   * {@code endPos}. Returns the error with which the server has ended it before that.
+   */
+  Optional<SourceException> skim(long endPos, Skimmer skimmer) {
+    boolean enough = false;
+    while (!enough && received < endPos) {
+      switch (wire.next()) {
+        case 'd' -> {
+          if (wire.readByte() == 'w') {
+            wire.skip(3 * Long.BYTES);
+            enough = skimmer.hasEnough(wire.readByte(), wire, text);
+          } else {
+            receiveKeepalive();
+          }
+        }
+        case 'E' -> {
+          return Optional.of(readError());
+        }
+        case 'c', 'C' -> throw shuttingDown();
+        default -> {}
+      }
+    }
+    return Optional.empty();
   }
 
   void confirm(long pos) {
@@ -162,7 +196,7 @@ final class LogStream implements AutoCloseable {
   }
 
   /** Returns once the slot is free, with a connection that takes commands. */
-  Wire stop(boolean endedByServer) {
+  Wire stop() {
     if (endedByServer) {
       wire.awaitReady();
     } else {
@@ -192,6 +226,19 @@ final class LogStream implements AutoCloseable {
         throw new Ended(e.asErrorInTheLog(), false);
       }
     }
+    receiveKeepalive();
+  }
+
+  private SourceException readError() {
+    endedByServer = true;
+    return wire.readError();
+  }
+
+  private static SourceException shuttingDown() {
+    return new SourceException("PostgreSQL is shutting down");
+  }
+
+  private void receiveKeepalive() {
     received = wire.readLong();
     wire.skip(Long.BYTES);
     if (wire.readByte() != 0) {

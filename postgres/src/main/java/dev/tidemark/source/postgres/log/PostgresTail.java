@@ -17,6 +17,7 @@ import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SlotFloor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -59,6 +60,7 @@ public final class PostgresTail implements LogTail {
   private final RightsWatch rights;
   private final LogStream.Decoders decoders;
   private final UnsentRows unsent = new UnsentRows();
+  private final UndecodedCommits undecoded;
   private final LastingErrors lastingErrors;
   private volatile LogStream stream;
   private long confirmed;
@@ -98,10 +100,7 @@ public final class PostgresTail implements LogTail {
     timeline = Timelines.read(database);
     boot = database.startMicros();
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
-    publications =
-        database.test(names.sql("SELECT @name@.spares_readable()"))
-            ? database.texts(names.sql("SELECT unnest(@own_publications@)"))
-            : List.of(names.object());
+    publications = readPublications(database);
     Secrets secrets = Secrets.read(database, names);
     SecretWatch secretWatch = new SecretWatch(connect, names, secrets, end);
     long keylessUntil = database.number(names.sql("SELECT @name@.keyless_until()"));
@@ -118,9 +117,11 @@ public final class PostgresTail implements LogTail {
     Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
     Messages messages =
         new Messages(names, secrets, secretWatch, marks, receipts, guard, publications);
+    undecoded = new UndecodedCommits(beside, names, gates, options, guard);
     decoders =
         (wire, text, after) ->
-            new LogDecoder(wire, text, messages, gates, options, after, recentTxid, unsent);
+            new LogDecoder(
+                wire, text, messages, gates, options, after, recentTxid, unsent, undecoded);
     stream =
         beside.orClose(
             () -> new LogStream(database, names, start, publications(), connect, decoders));
@@ -215,7 +216,7 @@ public final class PostgresTail implements LogTail {
     for (long bytes = 0; bytes < POLL_BYTES; ) {
       if (unsent.isLeavingOut() && stream.isPast(unsent.place())) {
         long after = Math.max(stream.pos(), unsent.end());
-        replaceStream(false, after);
+        replaceStream(after);
       }
       if (!rights.hasVouchedFor(stream.decoder().beginPos())) {
         if (delivered) {
@@ -321,6 +322,12 @@ public final class PostgresTail implements LogTail {
     }
   }
 
+  private List<String> readPublications(Database database) {
+    return database.test(names.sql("SELECT @name@.spares_readable()"))
+        ? database.texts(names.sql("SELECT unnest(@own_publications@)"))
+        : List.of(names.object());
+  }
+
   private String publications() {
     return unsent.isLeavingOut() ? names.spare(unsent.spare()) : String.join(", ", publications);
   }
@@ -331,8 +338,19 @@ public final class PostgresTail implements LogTail {
    */
   private void passOverIfLasting(LogStream.Ended ended) {
     SourceException error = ended.error;
-    String cause =
-        lastingErrors.judge(error, stream.pos(), System.nanoTime()).orElseThrow(() -> error);
+    Optional<String> verdict = lastingErrors.judge(error, stream.pos(), System.nanoTime());
+    boolean undecodable = ended.byServer && LastingErrors.isUndecodable(error);
+    if (undecodable && verdict.isEmpty() && undecoded.hasPassedAny()) {
+      // The next tail would meet the earlier error again, and so this one would never be judged.
+      gates.abandon();
+      replaceStream(stream.pos());
+      return;
+    }
+    String cause = verdict.orElseThrow(() -> error);
+    if (undecodable && undecoded.mayPassOver()) {
+      passOverCommit(cause);
+      return;
+    }
     boolean unprintable = LastingErrors.unprintable(error).isPresent();
     if (unprintable && !unsent.isLeavingOut()) {
       LOG.warn(
@@ -345,7 +363,7 @@ public final class PostgresTail implements LogTail {
         unsent.beginAfter(stream.pos());
       }
     } else if (!unprintable || !unsent.tryNextSpare()) {
-      Wire wire = stream.stop(ended.byServer);
+      Wire wire = stream.stop();
       wire.execute(slot.keepPositionSql());
       wire.execute(names.sql("DROP_REPLICATION_SLOT @name@"));
       throw new SourceException(
@@ -354,12 +372,33 @@ public final class PostgresTail implements LogTail {
           error);
     }
     gates.abandon();
-    replaceStream(ended.byServer, stream.pos());
+    replaceStream(stream.pos());
   }
 
-  private void replaceStream(boolean endedByServer, long after) {
+  private void passOverCommit(String cause) {
+    if (!readPublications(beside).equals(publications)) {
+      // The message that says so may be in that transaction.
+      throw new SourceException("more spare publications are now in use, so the relay restarts");
+    }
+    LOG.warn(
+        "PostgreSQL cannot decode a transaction ({}); it has no events, and every table is repaired",
+        cause);
+    gates.abandon();
+    if (unsent.isLeavingOut()) {
+      var _ = unsent.end();
+    }
+    replaceStream(
+        undecoded.passOver(
+            stream,
+            pos -> {
+              replaceStream(pos);
+              return stream;
+            }));
+  }
+
+  private void replaceStream(long after) {
     try (LogStream last = stream) {
-      var _ = last.stop(endedByServer);
+      var _ = last.stop();
     }
     Database database = reconnect.get();
     stream =

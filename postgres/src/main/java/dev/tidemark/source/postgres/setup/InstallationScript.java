@@ -64,6 +64,7 @@ final class InstallationScript {
           "restores.sql",
           "unlogged.sql",
           "gates.sql",
+          "undecoded.sql",
           "deferred.sql",
           "triggers.sql",
           "commit.sql",

@@ -54,7 +54,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION @name@.note_grants(ungranted oid[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @name@.note('ungranted', ungranted);
+  PERFORM @name@.note('ungranted', ungranted), @name@.note_lacking_right();
   PERFORM @name@.take_notes('judged');
   PERFORM @name@.announce_at_commit(0, 0);
 END $$;

@@ -1,0 +1,146 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.LogGates;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes over the transactions that the server cannot decode, and has the next commit say so.
+ *
+ * <p>A stream forgets, unread, each transaction whose commit record begins before its start. So it
+ * is enough to know that record's place. The slot is not moved, and a later tail finds the same.
+ *
+ * <p>The transaction's DDL is lost with it. That could have disguised what is excluded, or taken a
+ * right, so where either is possible no later change may pass.
+ */
+final class UndecodedCommits {
+  /** Each costs new streams. A longer run, as after a move to another tablespace, is searched. */
+  private static final int MOST_ONE_BY_ONE = 32;
+
+  /** An error that meets every new commit needs a new slot. */
+  private static final int MOST_IN_A_ROW = 64;
+
+  /**
+   * Longer than a page's header, which may precede a commit record, and shorter than the record.
+   */
+  private static final int INTO_COMMIT_BYTES = 41;
+
+  private final Database database;
+  private final Names names;
+  private final LogGates gates;
+  private final SourceOptions options;
+  private final String guard;
+  private Mark.@Nullable Undecoded untold;
+  private int inARow;
+  private boolean passedAny;
+
+  /** {@code guard} is that of the event triggers when the tail opened. */
+  UndecodedCommits(
+      Database database, Names names, LogGates gates, SourceOptions options, String guard) {
+    this.database = database;
+    this.names = names;
+    this.gates = gates;
+    this.options = options;
+    this.guard = guard;
+  }
+
+  boolean hasPassedAny() {
+    return passedAny;
+  }
+
+  boolean mayPassOver() {
+    return inARow < MOST_IN_A_ROW
+        && options.patterns().exclude().isEmpty()
+        && !gates.excludesAny()
+        && database.test(
+            names.sql("SELECT @name@.guard() = ? AND NOT @name@.may_have_lost_right()"), guard);
+  }
+
+  /**
+   * Returns where the next stream must start. Call while the failed one is still open.
+   *
+   * @param reopen ends the last stream, and starts one at this position
+   */
+  long passOver(LogStream failed, LongFunction<LogStream> reopen) {
+    long above = untold == null ? failed.pos() : untold.above();
+    long endPos = database.number("SELECT pg_current_wal_flush_lsn() - '0/0'");
+    OptionalLong exact = ++inARow > MOST_ONE_BY_ONE ? OptionalLong.empty() : insideCommit(failed);
+    long next =
+        exact.orElseGet(
+            () -> search(failed.pos(), pos -> pos < endPos && fails(reopen.apply(pos), endPos)));
+    if (exact.isEmpty()) {
+      // An operator's marks may lie between two failing commits.
+      var _ = database.find(names.sql("SELECT @name@.request('{}', ?)"), next);
+    }
+    untold = new Mark.Undecoded(above, EndedNames.find(database, gates, () -> reopen.apply(next)));
+    passedAny = true;
+    return next;
+  }
+
+  /** Call at each transaction's beginning. */
+  void tell(TransactionBuffer transaction) {
+    if (untold != null) {
+      transaction.addMark(Slice.of(untold.encode()));
+    }
+  }
+
+  void committed() {
+    untold = null;
+    inARow = 0;
+  }
+
+  /** A position inside the commit record at which the stream has failed, if the server tells. */
+  private OptionalLong insideCommit(LogStream failed) {
+    if (failed.decoder().isInTransaction()) {
+      return OptionalLong.of(failed.decoder().beginPos());
+    }
+    // From version 15 on, the server announces a transaction only with the first thing that it
+    // sends.
+    String question =
+        """
+        SELECT coalesce(@name@.decoded_until(pid), (sent_lsn - '0/0')::bigint)
+        FROM pg_stat_replication WHERE pid = ?::int
+        """;
+    return database.find(names.sql(question), failed.senderPid()).stream()
+        .mapToLong(pos -> Long.parseLong(pos) + INTO_COMMIT_BYTES)
+        .filter(pos -> pos > failed.pos())
+        .findFirst();
+  }
+
+  /**
+   * Returns a start that lies inside a failing commit, and from which the first one is decoded.
+   * Sound commits between two failing ones can be missed.
+   */
+  private static long search(long failingPos, LongPredicate fails) {
+    long low = failingPos;
+    long high = low + INTO_COMMIT_BYTES;
+    while (fails.test(high)) {
+      low = high;
+      high += high - failingPos;
+    }
+    while (high - low > INTO_COMMIT_BYTES) {
+      long middle = low + (high - low) / 2;
+      if (fails.test(middle)) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return high;
+  }
+
+  /** Whether the stream's first commit cannot be decoded. */
+  private static boolean fails(LogStream stream, long endPos) {
+    return stream
+        .skim(endPos, (type, _, _) -> type == 'C')
+        .filter(LastingErrors::isUndecodableOrThrow)
+        .isPresent();
+  }
+}
