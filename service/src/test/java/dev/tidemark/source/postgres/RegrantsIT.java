@@ -174,16 +174,34 @@ class RegrantsIT {
   void aGrantGivesBackWhatWentWithAMembership() {
     run("CREATE ROLE @_group ROLE @", "GRANT SELECT ON s.t TO @_group");
     run("REVOKE SELECT ON s.t FROM @", "REVOKE @_group FROM @", insert(1));
-    // The hash of the role's rights must differ from the one that the relay has seen.
-    run("GRANT pg_read_all_settings TO @");
-    assertThatThrownBy(this::inserted).hasMessageContaining("rights");
-    log.close();
-    openLog();
+    restartForNewRights();
     assertThat(inserted()).isEmpty();
 
     run(insert(2), "GRANT SELECT ON s.t TO @", insert(3));
 
     assertThat(inserted()).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON s.t TO @_group; REVOKE SELECT ON s.t FROM @",
+        "DROP TABLE s.t; CREATE TABLE s.t (n int); GRANT SELECT ON s.t TO @_group"
+      })
+  void aMembershipThatComesAndGoesBetweenTwoLooksLetsNothingOut(String relyOnIt) {
+    run("CREATE ROLE @_group ROLE @", relyOnIt);
+    database.route(session);
+
+    run("REVOKE @_group FROM @", insert(1));
+
+    restartForNewRights();
+    assertThat(inserted()).isEmpty();
+  }
+
+  private void restartForNewRights() {
+    assertThatThrownBy(this::inserted).hasMessageContaining("rights");
+    log.close();
+    openLog();
   }
 
   private void openLog() {

@@ -24,7 +24,11 @@ final class RightsWatch implements AutoCloseable {
   /** Below the relay's own interval between flushes, to which it therefore adds little. */
   private static final Duration LEAST_INTERVAL = Duration.ofMillis(5);
 
-  private record Rights(long pos, long hash) {}
+  /**
+   * {@code seen} is the hash that a relay has noted, unless a trigger has spoilt that. A new set-up
+   * has zero.
+   */
+  private record Rights(long pos, long hash, long seen) {}
 
   private final Database database;
   private final Names names;
@@ -39,7 +43,7 @@ final class RightsWatch implements AutoCloseable {
     this.database = database;
     this.names = names;
     this.gates = gates;
-    question = names.sql("SELECT pos, hash FROM @name@.rights()");
+    question = names.sql("SELECT pos, hash, @name@.note_rights(NULL) FROM @name@.rights()");
   }
 
   boolean hasVouchedFor(long pos) {
@@ -53,10 +57,11 @@ final class RightsWatch implements AutoCloseable {
       LockSupport.parkNanos(askedNanos + LEAST_INTERVAL.toNanos() - System.nanoTime());
     }
     askedNanos = System.nanoTime();
-    Rights now = database.row(question, row -> new Rights(row.getLong(1), row.getLong(2)));
+    Rights now =
+        database.row(question, row -> new Rights(row.getLong(1), row.getLong(2), row.getLong(3)));
     if (first) {
       shutIfChanged(now);
-    } else if (now.hash != hash) {
+    } else if (now.hash != hash || (now.seen != hash && now.seen != 0)) {
       throw new SourceException(
           "the rights of Tidemark's role have changed, so the relay restarts");
     }
@@ -72,7 +77,7 @@ final class RightsWatch implements AutoCloseable {
 
   /** Nothing shows when a right went, so the whole backlog of its table is refused. */
   private void shutIfChanged(Rights now) {
-    long seen = database.number(names.sql("SELECT @name@.note_rights(NULL)"));
+    long seen = now.seen;
     if (seen == now.hash && !gates.followsGap()) {
       return;
     }

@@ -62,6 +62,18 @@ BEGIN
   GROUP BY traits, place / 20000;
 END $$;
 
+-- For a trigger that goes by the role's rights. If no relay has seen the memberships that give them, these
+-- could go again and leave the hash of rights() as it was. So the one that was seen is spoilt.
+CREATE OR REPLACE FUNCTION @name@.rely_on_rights() RETURNS void LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+  IF to_regclass('@name@.rights_seen') IS NOT NULL AND NOT current_setting('transaction_read_only')::boolean THEN
+    PERFORM setval('@name@.rights_seen', last_value # (1 + abs(hashtext(gen_random_uuid()::text) / 2)))
+    FROM @name@.rights_seen, @name@.capture_role() reader
+    WHERE last_value <> 0 AND last_value >> 32 <> hashtext(concat(@name@.roles_of(reader, NULL),
+      pg_has_role(reader, 'pg_database_owner', 'USAGE'), (SELECT rolsuper FROM pg_roles WHERE oid = reader)));
+  END IF;
+END $$;
+
 -- What is logged about a group of alike tables. Null if there is no secret, as then no relay will
 -- read this part of the log.
 CREATE OR REPLACE FUNCTION @name@.announcement(relations oid[], cause text, older int) RETURNS json
@@ -71,6 +83,7 @@ BEGIN
   IF NOT @name@.has_secret() THEN
     RETURN NULL;
   END IF;
+  PERFORM @name@.rely_on_rights();
   RETURN json_build_object(
     'cause', cause,
     'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe_since(relations[1], older) END,

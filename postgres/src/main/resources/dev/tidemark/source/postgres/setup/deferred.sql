@@ -63,6 +63,7 @@ END $$;
 -- does, there is no need to look at every table again.
 CREATE OR REPLACE FUNCTION @name@.follow_revoke() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  PERFORM @name@.latest('@name@.rely_on_rights()');
   IF @name@.take_notes('revoked') = '{}' THEN
     IF @name@.latest('@name@.narrowed()') = '{}' THEN
       RETURN;
