@@ -82,6 +82,9 @@ final class FamilyOracle implements Judge {
   /** The placements whose table was to be copied again under another name or topic. */
   private final Set<Placement.Id> recopied = new HashSet<>();
 
+  /** The placements that an operator has had read again. */
+  private final Set<Placement.Id> approved = new HashSet<>();
+
   /** By relation, the last record that has emptied one of its lanes. */
   private final Map<Long, Oracle.Sent> emptyings = new TreeMap<>();
 
@@ -155,6 +158,13 @@ final class FamilyOracle implements Judge {
     checkLabel(run, sent, previous);
     if (LabelOracle.isEmptying(row.origin())) {
       emptyings.put(captures.apply(sent).shape().relation(), sent);
+      require(
+          !setup.ignoresDrops()
+              || hasLost
+              || !recopied.contains(placement.id())
+              || approved.contains(placement.id()),
+          "a rename or a move deletes rows unasked: %s",
+          sent);
     }
     if (row.op() == Op.TRUNCATE) {
       sink.values().removeIf(held -> runOf(held).equals(run));
@@ -262,6 +272,10 @@ final class FamilyOracle implements Judge {
       if (entry instanceof Entry.Marked(long _, Mark.Retire retire)
           && retire.cause() == Cause.RECOPY) {
         recopied.add(retire.placement().id());
+      }
+      if (entry instanceof Entry.Marked(long _, Mark.ForTable mark)
+          && (mark instanceof Mark.Resnapshot || mark instanceof Mark.FreshCopy)) {
+        approved.add(mark.placement().id());
       }
     }
   }

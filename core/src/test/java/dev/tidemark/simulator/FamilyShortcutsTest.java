@@ -63,6 +63,12 @@ class FamilyShortcutsTest {
   }
 
   @Test
+  void aMoveDeletesRowsUnaskedThoughDropsAreIgnored() throws Exception {
+    assertCaughtAs(
+        "deletes rows unasked", "merge/merger/RetirePlan", "lane.needsApproval()", "false");
+  }
+
+  @Test
   void aNamesakeStartsAboveTheRowsThatWereLeft() throws Exception {
     assertCaughtAs(
         "its sink has also", "merge/merger/LaneStarter", "output.isClosedTo(next)", "false");

@@ -509,6 +509,7 @@ final class Oracle implements Judge {
     });
   }
 
+  /** Once the source has restarted, a rename across a lost history can pass for a drop. */
   private boolean mayStopUnderIgnore(LaneProgress lane) {
     TableName table = lane.placement().table();
     return ResnapshotCommand.awaitsApproval(lane)
@@ -516,6 +517,7 @@ final class Oracle implements Judge {
         : ResnapshotCommand.isClosed(lane)
             && (database.hasLostATable(table)
                 || (excuses.hasBeenBlank(lane.placement().shards().get(lane.lane()))
+                    && database.crashes > 0
                     && database.hasRenamed(table)));
   }
 

@@ -3,21 +3,30 @@ package dev.tidemark.cluster.coordinator.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.TableRecord.Admission;
 import dev.tidemark.model.table.TableRecord.Leaving;
+import dev.tidemark.output.Samples;
 import dev.tidemark.recovery.Bases;
 import dev.tidemark.source.Session.Listing;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -183,6 +192,26 @@ class MovePlannerTest {
     Placement next = planner("").destination(record, now, false).orElseThrow();
 
     assertThat(planner("").moved(record, now, next, 0).leaving()).isEqualTo(Leaving.DELETE);
+  }
+
+  @Test
+  void theDebtOfALeafThatWasRenamedIsNoDropThoughAPlainTableHasTakenItsName(@TempDir Path spills) {
+    TableRecord record = started(leaf("day", 1)).withoutRelations();
+    Capture leaf = Samples.capture(leaf("day", 0), Format.DEBEZIUM);
+    Debt debt = new Debt(leaf, 0, null, new Abandoned(1, null, false, 0), 8, false);
+    FakeWorld world = new FakeWorld();
+    world.lanes.put(
+        record.name(),
+        List.of(
+            new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000)).lane()));
+    Listing renamed = new Listing(name("renamed"), 8, 1, 1, 0, false, List.of(ROOT), ATTACHED);
+    MovePlanner planner =
+        new MovePlanner(config(""), SHARDS, families(""), world, Map.of(8L, renamed));
+    Listing plain = listing(record, List.of(), Attachment.NONE);
+
+    Placement next = planner.destination(record, plain, false).orElseThrow();
+
+    assertThat(planner.moved(record, plain, next, 0).leaving()).isEqualTo(Leaving.DELETE);
   }
 
   @Test
