@@ -131,6 +131,7 @@ final class SimulatedProducer implements Takeover.Partitions {
     return FirstWrites.ahead(
         scans -> scans.forEach((one, scan) -> broker.partition(one).show(scan)),
         new Manifest.Producer(0, topics.tears.savedBy),
+        Set.of(),
         unsaved);
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.merge.delivery;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
  */
 public final class FirstWrites implements BatchScan {
   private final Manifest.Producer owner;
+  private final Set<Long> laterIds;
   private final long from;
   private final long end;
   private boolean isWhole;
@@ -21,21 +23,27 @@ public final class FirstWrites implements BatchScan {
   /** The offset of the last marker that commits such records, or -1. */
   private long marker = -1;
 
-  private FirstWrites(Manifest.Producer owner, long offsets, long end) {
+  private FirstWrites(Manifest.Producer owner, Set<Long> laterIds, long offsets, long end) {
     this.owner = owner;
+    this.laterIds = laterIds;
     this.end = end;
     from = Math.max(0, end - offsets);
     first = from;
     isWhole = from == 0;
   }
 
-  /** Where the last commit's {@code owner}, or a later one, has committed records. */
+  /**
+   * Where the last commit's {@code owner}, or a later one, has committed records.
+   *
+   * @param laterIds the producer ids that only later owners have had
+   */
   public static Map<Destination, Written> ahead(
       Consumer<Map<Destination, FirstWrites>> read,
       Manifest.Producer owner,
+      Set<Long> laterIds,
       Map<Destination, Offsets.Next> ends) {
     Map<Destination, FirstWrites> scans = new TreeMap<>();
-    ends.forEach((one, end) -> scans.put(one, new FirstWrites(owner, 2, end.offset())));
+    ends.forEach((one, end) -> scans.put(one, new FirstWrites(owner, laterIds, 2, end.offset())));
     scans.values().removeIf(scan -> scan.end == 0);
 
     // Any number of aborted records can follow, so it reads back until it meets an earlier owner.
@@ -48,7 +56,8 @@ public final class FirstWrites implements BatchScan {
         }
       });
       scans.values().removeIf(scan -> scan.isWhole);
-      scans.replaceAll((_, scan) -> new FirstWrites(owner, 8 * (scan.end - scan.from), scan.end));
+      scans.replaceAll(
+          (_, scan) -> new FirstWrites(owner, laterIds, 8 * (scan.end - scan.from), scan.end));
     }
     return ahead;
   }
@@ -66,7 +75,8 @@ public final class FirstWrites implements BatchScan {
 
   @Override
   public void batch(Manifest.Producer of, int count, int lastSequence) {
-    boolean isLate = of.id() == owner.id() && of.epoch() >= owner.epoch();
+    boolean isLate =
+        of.id() == owner.id() ? of.epoch() >= owner.epoch() : laterIds.contains(of.id());
     isOpen |= isLate;
     hasBegun |= isLate;
     isWhole |= !isLate;
@@ -76,7 +86,7 @@ public final class FirstWrites implements BatchScan {
   public void marker(long offset, long producerId, boolean commits) {
     if (!hasBegun) {
       first = offset + 1;
-    } else if (producerId == owner.id()) {
+    } else if (producerId == owner.id() || laterIds.contains(producerId)) {
       marker = isOpen && commits ? offset : marker;
       isOpen = false;
     }

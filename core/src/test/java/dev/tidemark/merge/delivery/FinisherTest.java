@@ -61,6 +61,16 @@ class FinisherTest {
     assertThat(firstWrites("0C", new Manifest.Producer(7, 2))).isNull();
   }
 
+  @Test
+  void aCommitUnderALaterProducerIdShowsOlderCheckpoints() {
+    Kafka kafka = new Kafka("0C");
+    var owner = new Manifest.Producer(6, 3);
+
+    assertThat(firstWrites("0C", owner)).isNull();
+    assertThat(FirstWrites.ahead(kafka::find, owner, Set.of(7L), kafka.ends(Set.of(TOPIC))))
+        .containsEntry(TOPIC, new Written(0, 0, 1));
+  }
+
   @ParameterizedTest
   @EnumSource
   void onlyWhatFollowsALateMarkerIsCopied(Markers markers) {
@@ -114,7 +124,7 @@ class FinisherTest {
 
   private static Written firstWrites(String log, Manifest.Producer owner) {
     Kafka kafka = new Kafka(log);
-    return FirstWrites.ahead(kafka::find, owner, kafka.ends(Set.of(TOPIC))).get(TOPIC);
+    return FirstWrites.ahead(kafka::find, owner, Set.of(), kafka.ends(Set.of(TOPIC))).get(TOPIC);
   }
 
   private static Offsets finish(String log) {

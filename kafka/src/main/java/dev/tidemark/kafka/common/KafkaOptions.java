@@ -3,6 +3,7 @@ package dev.tidemark.kafka.common;
 import dev.tidemark.config.Config;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Where a pipeline's topics are.
@@ -10,15 +11,27 @@ import java.util.Map;
  * @param properties passed to every client
  * @param shards used only when the pipeline is created
  * @param alwaysReplicate whether even staged chunks go only to topics that Kafka replicates
+ * @param compacts whether the config asks for any table's topic to be compacted
  */
 public record KafkaOptions(
     String name,
     String bootstrap,
     Map<String, String> properties,
     int shards,
-    boolean alwaysReplicate) {
+    boolean alwaysReplicate,
+    boolean compacts) {
   /** Properties with this prefix are settings for tables' topics and the early topic. */
   public static final String TOPIC_PREFIX = "topic.";
+
+  /** With no compacted topic. */
+  public KafkaOptions(
+      String name,
+      String bootstrap,
+      Map<String, String> properties,
+      int shards,
+      boolean alwaysReplicate) {
+    this(name, bootstrap, properties, shards, alwaysReplicate, false);
+  }
 
   public static KafkaOptions of(Config config) {
     return new KafkaOptions(
@@ -26,7 +39,9 @@ public record KafkaOptions(
         config.kafka().bootstrap(),
         config.kafka().properties(),
         config.shards(),
-        config.copy().alwaysReplicate());
+        config.copy().alwaysReplicate(),
+        Stream.concat(Stream.of(config.defaults()), config.tables().values().stream())
+            .anyMatch(Config.Table::compact));
   }
 
   /** The properties that have {@link #TOPIC_PREFIX}, without it. */

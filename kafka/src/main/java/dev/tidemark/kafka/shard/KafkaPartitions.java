@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.RecordsAhead;
+import dev.tidemark.kafka.protocol.send.Transactions;
 import dev.tidemark.merge.delivery.Attempt;
 import dev.tidemark.merge.delivery.Backlog;
 import dev.tidemark.merge.delivery.CommitScan;
@@ -45,6 +46,7 @@ record KafkaPartitions(
     KafkaOutlet outlet,
     Finisher.Log log,
     CheckpointScan checkpoints,
+    Transactions transactions,
     RecordsAhead recordsAhead,
     Map<TopicPartition, Set<String>> tables,
     Function<Offsets, PendingBatch> save)
@@ -111,7 +113,8 @@ record KafkaPartitions(
   public Map<Destination, Written> firstWrites(Map<Destination, Offsets.Next> unsaved) {
     return checkpoints
         .owner()
-        .map(owner -> FirstWrites.ahead(log::find, owner, unsaved))
+        .map(owner ->
+            FirstWrites.ahead(log::find, owner, transactions.producerIdsAfter(owner.id()), unsaved))
         .orElse(Map.of());
   }
 

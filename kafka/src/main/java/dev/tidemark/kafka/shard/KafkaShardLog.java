@@ -18,6 +18,7 @@ import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.Committer;
 import dev.tidemark.kafka.protocol.send.Elections;
 import dev.tidemark.kafka.protocol.send.Intents;
+import dev.tidemark.kafka.protocol.send.OldestPair;
 import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
@@ -106,10 +107,14 @@ public final class KafkaShardLog implements ShardLog {
     this.clients = clients;
     brokerClient = clients.brokerClient(node);
     try {
+      String firstId = topics.names().transactionalId(shard);
+      if (clients.settings().compacts()) {
+        new OldestPair(brokerClient, firstId).establish();
+      }
       transactions =
           new Transactions(
               brokerClient,
-              topics.names().transactionalId(shard),
+              firstId,
               clients.settings().transactionTimeoutMillis(),
               new ProducerFencer.Past(
                   this::written, () -> topics.empty(partition(Topic.CHECKPOINTS))));
@@ -200,6 +205,7 @@ public final class KafkaShardLog implements ShardLog {
               outlet,
               torn,
               checkpoints,
+              transactions,
               recordsAhead,
               tablesByPartition(started),
               offsets -> placeAgain(last.orElseThrow(), offsets));

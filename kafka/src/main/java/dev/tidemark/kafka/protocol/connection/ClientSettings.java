@@ -53,6 +53,11 @@ public final class ClientSettings {
         : Compression.of(type).build();
   }
 
+  /** Whether shards may write to compacted topics. */
+  public boolean compacts() {
+    return options.compacts();
+  }
+
   public int transactionTimeoutMillis() {
     return number(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS);
   }

@@ -97,6 +97,8 @@ public final class ProducerFencer {
   /** The producer epoch that was granted, or in which the id is stuck. */
   private Manifest.Producer latest = Manifest.Producer.NONE;
 
+  private boolean isPassedOver;
+
   ProducerFencer(BrokerClient brokerClient, String id, Past past) {
     this.brokerClient = brokerClient;
     this.id = id;
@@ -134,6 +136,20 @@ public final class ProducerFencer {
     }
   }
 
+  long producerId() {
+    return latest.id();
+  }
+
+  /** Whether the id is stuck, or the transaction that this fence met was aborted. */
+  boolean mayHaveAborted() {
+    return isPassedOver || outcomes.containsValue(false);
+  }
+
+  /** Whether no denial may hide an open transaction from this fence. */
+  boolean hasSeenAll() {
+    return unseen.isEmpty();
+  }
+
   boolean isOvertakenBy(Manifest.Producer writer) {
     return writer.id() == latest.id() && writer.epoch() > latest.epoch();
   }
@@ -160,6 +176,7 @@ public final class ProducerFencer {
   /** Writes the markers that the coordinator never will. A tear that results is finished later. */
   private void passOver(TransactionState stuck) {
     LOG.warn("Kafka cannot complete the last transaction of {}; passing over that id", id);
+    isPassedOver = true;
     latest = producer(stuck);
     boolean committed = is(stuck, "PrepareCommit");
     outcomes.put(committed ? latest.epoch() : latest.epoch() - 1, committed);

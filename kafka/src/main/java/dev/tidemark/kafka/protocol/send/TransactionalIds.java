@@ -6,6 +6,9 @@ import dev.tidemark.merge.delivery.Manifest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -17,18 +20,30 @@ import org.apache.kafka.common.TopicPartition;
  * stuck ones and fences the others. The first two that it has fenced are its main id and its spare.
  * It goes on to the last id that Kafka knows, as a stuck id can come free while a later one is in
  * use. See journal/stuck-transactional-ids.md.
+ *
+ * <p>Kafka's cleaner can take a producer id that has had an abort for aborted ever after, and then
+ * leaves deleted keys in a compacted topic. So a shard that has an {@link OldestPair} takes its ids
+ * in pairs, writes under the last pair, and adds one if that may have had an abort. See
+ * journal/fresh-ids-after-an-abort.md.
  */
 public final class TransactionalIds {
+  /** How many pairs before its own an owner still fences, as Kafka may yet lose their markers. */
+  private static final int FORMER_PAIRS = 2;
+
   private final List<ProducerFencer> fencers = new ArrayList<>();
   private final List<ProducerEpoch> held = new ArrayList<>();
+  private final boolean inPairs;
 
   /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
   public TransactionalIds(
       BrokerClient brokerClient, String first, int timeoutMillis, ProducerFencer.Past past) {
+    OldestPair oldest = new OldestPair(brokerClient, first);
+    OptionalInt from = oldest.read();
+    inPairs = from.isPresent();
     List<ProducerFencer> stuck = new ArrayList<>();
-    for (int index = 0; ; index++) {
+    for (int index = 2 * from.orElse(0); ; index++) {
       var fencer = new ProducerFencer(brokerClient, name(first, index), past);
-      if (held.size() >= 2 && !fencer.isKnown()) {
+      if ((inPairs ? endsWithPairThatNeverAborted() : held.size() >= 2) && !fencer.isKnown()) {
         break;
       }
       fencers.add(fencer);
@@ -36,6 +51,31 @@ public final class TransactionalIds {
     }
     // Whoever gets a stuck id after this look fences the later ids after this owner has.
     stuck.forEach(ProducerFencer::requireStillStuck);
+
+    // A rival may have ended at an earlier pair, or the next owner may begin beyond this one.
+    int ownPair = from.orElse(0) + fencers.size() / 2 - 1;
+    OptionalInt now = oldest.read();
+    if (inPairs ? now.orElse(0) > ownPair || !areAllHeld(brokerClient) : now.isPresent()) {
+      throw new PipelineException("another node has taken over from " + mainId());
+    }
+    from.ifPresent(pair -> oldest.write(pair + settledPairs()));
+  }
+
+  /**
+   * Each owner raises both producer epochs by one, and an abort raises only its own. So they differ
+   * for good after one, under any release. They also do after a fence that was cut short.
+   */
+  private boolean endsWithPairThatNeverAborted() {
+    return fencers.size() % 2 == 0
+        && held.size() >= 2
+        && fencers.stream().skip(fencers.size() - 2).noneMatch(ProducerFencer::mayHaveAborted)
+        && main().producerEpoch() == spare().producerEpoch();
+  }
+
+  /** How many of the pairs that this owner has fenced no later one needs to. */
+  private int settledPairs() {
+    int settled = (int) fencers.stream().takeWhile(ProducerFencer::hasSeenAll).count() / 2;
+    return Math.max(0, Math.min(settled, fencers.size() / 2 - 1 - FORMER_PAIRS));
   }
 
   /** The id to write under. */
@@ -44,11 +84,20 @@ public final class TransactionalIds {
   }
 
   ProducerEpoch main() {
-    return held.get(0);
+    return held.get(inPairs ? held.size() - 2 : 0);
   }
 
   ProducerEpoch spare() {
-    return held.get(1);
+    return held.get(inPairs ? held.size() - 1 : 1);
+  }
+
+  /** The producer ids of the pairs that the shard has gone on to since it had this one. */
+  Set<Long> producerIdsAfter(long producerId) {
+    int place = fencers.stream().map(ProducerFencer::producerId).toList().indexOf(producerId);
+    return fencers.stream()
+        .skip(inPairs ? 2L * (Math.floorDiv(place, 2) + 1) : fencers.size())
+        .map(ProducerFencer::producerId)
+        .collect(Collectors.toSet());
   }
 
   /** As {@link ProducerFencer#settleUnseen}, for every id. */

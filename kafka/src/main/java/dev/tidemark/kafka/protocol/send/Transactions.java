@@ -131,6 +131,11 @@ public final class Transactions {
     ids.requireFenced(writers);
   }
 
+  /** As {@link TransactionalIds#producerIdsAfter}. */
+  public Set<Long> producerIdsAfter(long producerId) {
+    return ids.producerIdsAfter(producerId);
+  }
+
   /** Brings partitions into the open transaction, or opens one. */
   void join(Collection<TopicPartition> partitions, Runnable recreateTopics) {
     settle();
