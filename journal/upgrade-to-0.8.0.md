@@ -31,7 +31,8 @@ No test tears that commit.
 **Whether an earlier release began the pipeline** is not recorded. A later default can do as `History.sized` does: only `History.FIRST` sets the flag, so its absence says so.
 
 **Keys that a sibling overwrote under 0.5.0** are not mended. Sending a record again would repeat a `seq` out of order, and a refusal with no way past it would lock the pipeline out for good.
-The command stops, names the tables and wants `--yes`. It used to miss a topic none of whose leaves had a lane left.
+The command stops, names the tables and wants `--yes`. It used to miss a topic none of whose leaves had a lane left, and a leaf that only the new config makes keep its rows.
+Nor could a resend be right: 0.5.0 logged no detach, so a successor's rightful records look just like a detached table's. The operator can tell, and `tail` prints a gone partition's own records, so the manual has that as a step.
 
 ## What is left
 

@@ -57,14 +57,14 @@ final class OverwrittenKeys implements Step {
       String table = Trees.table(lane).toString();
       if (overwritten.contains(table)) {
         lane.put("overwritten", true);
-        if (!lane.at("/output/capture/settings/keepOnDrop").asBoolean(false)) {
+        if (!keepsRows(old, lane)) {
           kept.remove(table);
         }
       }
     }
     if (!kept.isEmpty()) {
       old.needsConsent(
-          "Another table's records have replaced rows of %s, which keep their rows. For those that are dropped or detached by now, nothing can bring them back. That is right if a successor took their keys."
+          "Another table's records have replaced rows of %s, which keep their rows. For those that are dropped or detached by now, nothing sends them again. That is right if a successor took their keys. If not, tidemark tail prints a partition's own records, from which you can mend the sinks."
               .formatted(String.join(", ", kept)));
     }
     if (!overwritten.isEmpty()) {
@@ -74,6 +74,13 @@ final class OverwrittenKeys implements Step {
               + ".");
     }
     doubt(old, expired, "Records have expired from");
+  }
+
+  /** Whether its rows would stay as they are if it were dropped before its fresh copy. */
+  private static boolean keepsRows(OldData old, ObjectNode lane) {
+    Placement leaf = Trees.as(lane.get("placement"), Placement.class);
+    return lane.at("/output/capture/settings/keepOnDrop").asBoolean(false)
+        || old.config().ignoresDrops(leaf.table(), leaf.parents(), List.of());
   }
 
   /** A topic has its kept rows even if none of its leaves has a lane any more. */

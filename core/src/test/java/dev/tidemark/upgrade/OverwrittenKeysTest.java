@@ -17,13 +17,14 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The leaf "heir" has the range that "former" had. */
 class OverwrittenKeysTest implements OutputKeys {
-  private static final Config CONFIG =
-      Config.parse("name = 'p'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'");
+  private static final String CONFIG =
+      "name = 'p'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\n";
   private static final Placement HEIR =
       new Placement(new TableName("public", "heir"), "p.root", true, List.of(0))
           .inFamily(List.of(0), null);
 
   private final List<Stored> topic = new ArrayList<>();
+  private Config config = Config.parse(CONFIG);
   private boolean expired;
 
   @ParameterizedTest
@@ -64,11 +65,24 @@ class OverwrittenKeysTest implements OutputKeys {
         .putObject("tombstone")
         .put("leavesRows", true)
         .set("placement", Trees.of(HEIR));
-    OldData old = new OldData(CONFIG, catalog, List.of(), List.of(), this);
+    OldData old = new OldData(config, catalog, List.of(), List.of(), this);
 
     new OverwrittenKeys().apply(old);
 
     assertThat(old.risks()).singleElement().asString().contains("replaced rows of public.heir");
+  }
+
+  @Test
+  void overwrittenRowsNeedConsentIfTheNewConfigIgnoresTheirTablesDrop() {
+    config =
+        Config.parse(CONFIG + "tables.'public.heir' = { format = 'debezium', on_drop = 'ignore' }");
+    write("heir", "{}");
+    write("former", "{}");
+
+    assertThat(upgrade().risks())
+        .singleElement()
+        .asString()
+        .contains("public.heir", "tidemark tail");
   }
 
   @Test
@@ -111,7 +125,7 @@ class OverwrittenKeysTest implements OutputKeys {
     ObjectNode lane = shard.merger().withArrayProperty("lanes").addObject();
     lane.set("placement", Trees.of(HEIR));
     lane.withArray("/output/capture/shape/key").add(0);
-    OldData old = new OldData(CONFIG, Trees.object(), List.of(shard), List.of(), this);
+    OldData old = new OldData(config, Trees.object(), List.of(shard), List.of(), this);
     new OverwrittenKeys().apply(old);
     return old;
   }

@@ -32,6 +32,7 @@ class FamiliesIT {
             .set("output.tombstones", true)
             .set("tables.\"public.split*\".partitions", 2)
             .set("tables.\"public.ignored\".on_drop", "ignore")
+            .set("tables.\"public.replaced\".on_drop", "ignore")
             .set("tables.\"public.old\".on_drop", "ignore")
             .set("tables.\"public.old*\".on_drop", "delete")
             .build();
@@ -40,7 +41,7 @@ class FamiliesIT {
     rig.startNodes();
     sinks.awaitLive();
     for (String root :
-        List.of("split", "heir", "late", "one", "other", "ignored", "old", "bounds")) {
+        List.of("split", "heir", "late", "one", "other", "ignored", "old", "bounds", "replaced")) {
       server.execute(
           """
           CREATE TABLE %1$s (id int PRIMARY KEY, note text) PARTITION BY LIST (id);
@@ -136,6 +137,19 @@ class FamiliesIT {
     sinks.assertHas("ignored", "1ignored", "2ignored");
     server.execute("DROP TABLE ignored_a");
     sinks.assertHas("ignored", "1ignored", "2ignored");
+  }
+
+  @Test
+  void tailPrintsADroppedPartitionsOwnRowsThoughAnotherHasOverwrittenThem() {
+    server.execute("DROP TABLE replaced_a");
+    sinks.awaitLive();
+    server.execute(
+        "CREATE TABLE replaced_b PARTITION OF replaced FOR VALUES IN (1); INSERT INTO replaced VALUES (1, 'b')");
+    sinks.assertHas("replaced", "1b", "2replaced");
+
+    assertThat(rig.run("tail", "public.replaced_a").succeeded().out().lines())
+        .hasSize(2)
+        .allMatch(line -> line.contains("\"note\":\"replaced\""));
   }
 
   @Test
