@@ -33,4 +33,11 @@ For those names, and after the catalog's loss, `ToldKeys` looks in the `schemas`
 
 A table that stays keyless needs an operator, where 0.7.0 went on by itself. So does one whose key's column the config excludes.
 The fact is recorded at a start, so it also holds for a table that never had a row.
-After the catalog's loss, the `schemas` topic does not say whether a leaf's key was its root's. If the root has lost its key in that same halt, leaves with keys of their own start with qualified ones.
+
+## Whose key a leaf had
+
+The `schemas` topic did not say whether a leaf's key was its root's, and it was not read for a leaf that had any key. So if the root lost its key while the catalog was lost, leaves with keys of their own started with qualified ones.
+A leaf's record now has `qualified_key`, and a start with a qualified key looks there too. The richest key that any record shows counts, as in the catalog.
+
+If no record says, as under earlier releases, the key counts as the root's. That stops a family which always had qualified keys, if it loses the catalog before any leaf has started under 0.8.0. It then needs another `topic`.
+Reading the Kafka keys themselves would spare it, but takes a search of the topic, whose records may have expired.

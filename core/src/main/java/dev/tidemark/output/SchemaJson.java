@@ -31,6 +31,7 @@ public final class SchemaJson {
   private static final String LAST_REPORT = "last_report";
   private static final String RELATIONS = "relations";
   private static final String DEALING = "dealing";
+  private static final String QUALIFIED_KEY = "qualified_key";
 
   private SchemaJson() {}
 
@@ -53,12 +54,18 @@ public final class SchemaJson {
     }
     if (capture.shape().relation() != 0) {
       json.put("relation", capture.shape().relation());
+      if (lane.epoch() > 0) {
+        json.put("epoch", lane.epoch());
+      }
     }
     if (lane.earlySeq() > 0) {
       json.put("early_seq", lane.earlySeq());
     }
     if (lane.freshSeq() > 0) {
       json.put("fresh_seq", lane.freshSeq());
+    }
+    if (capture.placement().family() && capture.shape().attachment() != null) {
+      capture.sinkKey().ifPresent(key -> json.put(QUALIFIED_KEY, key.qualified()));
     }
     describe(capture.shape(), json);
     if (lane.earlyShape() != null) {
@@ -106,6 +113,14 @@ public final class SchemaJson {
   static Optional<Shape> shapeForKeyedSinks(Slice value) {
     JsonNode json = JsonMapper.shared().readTree(value.toArray());
     return format(json).hasKeyedSinks() ? Optional.of(shape(json)) : Optional.empty();
+  }
+
+  /** Whether a leaf's Kafka keys name it. Empty if it has none, or the record does not say. */
+  static Optional<Boolean> qualifiesKeys(Slice value) {
+    return JsonMapper.shared()
+        .readTree(value.toArray())
+        .optional(QUALIFIED_KEY)
+        .map(JsonNode::asBoolean);
   }
 
   private static Format format(JsonNode json) {

@@ -5,6 +5,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.SinkKey;
 import dev.tidemark.model.table.TableName;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,9 @@ import java.util.Optional;
 public final class ToldKeys {
   private final Map<String, Map<Lane, Told>> latest = new LinkedHashMap<>();
   private final Map<String, Map<Lane, Told>> used = new LinkedHashMap<>();
+
+  /** By family's topic, whether every record that says so has had qualified keys. */
+  private final Map<String, Boolean> qualified = new HashMap<>();
 
   private record Lane(TableName table, int partition) {}
 
@@ -25,6 +29,8 @@ public final class ToldKeys {
           SchemaJson.Place place = SchemaJson.place(value);
           Lane lane = new Lane(shape.name(), place.partition());
           Told last = in(latest, place.topic()).put(lane, new Told(shape, place.seq()));
+          SchemaJson.qualifiesKeys(value)
+              .ifPresent(one -> qualified.merge(place.topic(), one, Boolean::logicalAnd));
           // A new table may lose its key before it has any record.
           if (last != null && last.seq() < place.seq() && !last.shape().key().isEmpty()) {
             in(used, place.topic()).put(lane, last);
@@ -42,14 +48,16 @@ public final class ToldKeys {
     return find(used, table, table.family()).or(() -> find(latest, table, table.family()));
   }
 
-  /** Consumers are not told whether a leaf's key is its root's, so it counts as its own. */
-  private static Optional<SinkKey> find(
+  /** Where no record says that a leaf's key was its own, it counts as its root's. */
+  private Optional<SinkKey> find(
       Map<String, Map<Lane, Told>> all, Placement table, boolean ofAnyName) {
     return in(all, table.topic()).values().stream()
         .map(Told::shape)
         .filter(shape -> ofAnyName || shape.name().equals(table.table()))
         .flatMap(shape -> SinkKey.of(shape, table).stream())
-        .map(key -> new SinkKey(key.columns(), table.family()))
+        .map(key ->
+            new SinkKey(
+                key.columns(), table.family() && qualified.getOrDefault(table.topic(), false)))
         .findFirst();
   }
 

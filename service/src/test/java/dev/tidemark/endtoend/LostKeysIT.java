@@ -108,6 +108,37 @@ class LostKeysIT {
     sinks.assertHas("root", "1a", "2b");
   }
 
+  @Test
+  void aRootThatLosesItsKeyWithTheCatalogStopsThoughItsPartitionsHaveTheirOwn() {
+    start();
+    server.execute(
+        """
+        CREATE TABLE leafy (id int, note text) PARTITION BY LIST (note);
+        CREATE TABLE leafy_a PARTITION OF leafy (PRIMARY KEY (id)) FOR VALUES IN ('a');
+        INSERT INTO leafy VALUES (1, 'a')
+        """);
+    sinks.awaitLive();
+    rig.killNodes();
+    topics.delete("rig._catalog");
+    server.execute(
+        "ALTER TABLE root DROP CONSTRAINT root_pkey",
+        "ALTER TABLE root_a ADD PRIMARY KEY (id)",
+        "ALTER TABLE root_b ADD PRIMARY KEY (id)",
+        "INSERT INTO leafy VALUES (2, 'a')");
+    rig.startNodes();
+    Recovery.beginNewEpoch(rig, "catalog");
+    awaitFailed(2);
+    rig.watch()
+        .await("the family that always had such keys goes on", () -> ops("leafy").size() > 2);
+    assertThat(ops("root")).containsExactly("r", "r");
+
+    server.execute("ALTER TABLE root ADD PRIMARY KEY (id)");
+
+    awaitFailed(0);
+    sinks.assertHas("root", "1a", "2b");
+    sinks.assertHas("leafy", "1a", "2a");
+  }
+
   private void start() {
     rig.startNodes();
     sinks.awaitLive();

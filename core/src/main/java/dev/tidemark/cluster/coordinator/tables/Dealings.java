@@ -120,16 +120,18 @@ final class Dealings {
 
   /**
    * A start records its own key. This finds one that an earlier release has not recorded, or that
-   * the catalog has lost or let go of, before a start without any.
+   * the catalog has lost or let go of, before a start with a poorer one.
    */
   private Optional<SinkKey> unrecordedKey(PendingTable table, Shape shape) {
     if (table.need() == RequiredAction.AUDIT) {
       return SinkKey.of(shape, table.placement());
     }
-    if (!shape.key().isEmpty() || TopicKeys.hasStopped(table.placement(), table.lanes())) {
+    Optional<SinkKey> next = SinkKey.of(shape, table.placement());
+    if (next.filter(key -> !key.qualified()).isPresent()
+        || TopicKeys.hasStopped(table.placement(), table.lanes())) {
       return Optional.empty();
     }
-    if (table.lanes().stream().anyMatch(LaneProgress::hasRowsInKeyedSinks)) {
+    if (next.isEmpty() && table.lanes().stream().anyMatch(LaneProgress::hasRowsInKeyedSinks)) {
       return told.keys().latestOf(table.placement());
     }
     boolean mayBeArchived = table.record().tombstone() != null && !table.placement().family();

@@ -80,6 +80,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   long reach;
   long notedReach;
   boolean isNew;
+  long seqBase;
   String boundIdentity = "identity";
 
   /** Runs once. */
@@ -413,7 +414,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   @Override
   public Optional<Binding> binding() {
     return Optional.of(
-        Fixtures.binding("source", boundIdentity, epoch).with(new History(0, isNew, null, null)));
+        Fixtures.binding("source", boundIdentity, epoch)
+            .with(new History(seqBase, isNew, null, null)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
@@ -174,6 +175,49 @@ class TopicKeysTest {
     assertStarts();
     define(leaf("two", 8, false), false);
     assertFails();
+  }
+
+  @Test
+  void leavesFailIfTheirRootLosesItsKeyWhileTheCatalogIsLost() {
+    reconciler = coordinator(BY_ROOT);
+    define(leaf("one", 7, true), true);
+    assertStarts();
+    loseTheCatalog();
+    define(leaf("one", 7, false), true);
+    assertFails();
+    define(leaf("one", 7, true), true);
+    assertStarts();
+  }
+
+  @Test
+  void leavesThatHadKeysOfTheirOwnGoOnAfterTheCatalogIsLost() {
+    reconciler = coordinator(BY_ROOT);
+    define(leaf("one", 7, false), true);
+    assertStarts();
+    loseTheCatalog();
+    define(leaf("one", 7, false), true);
+    assertStarts();
+  }
+
+  @Test
+  void leavesFailAfterTheCatalogIsLostIfNoRecordTellsWhoseKeysTheyHad() {
+    reconciler = coordinator(BY_ROOT);
+    define(leaf("one", 7, false), true);
+    assertStarts();
+    world.schemas.replaceAll(
+        value -> Slice.utf8(value.text().replace("\"qualified_key\":true,", "")));
+    loseTheCatalog();
+    define(leaf("one", 7, false), true);
+    assertFails();
+  }
+
+  /** Leaves what a new epoch does: the table's placement, and the schemas topic. */
+  private void loseTheCatalog() {
+    TableRecord leaf = world.tables().values().iterator().next();
+    world.restore(TableRecord.of(leaf.placement(), false));
+    world.lanes.clear();
+    world.seqBase = 1_000_000;
+    reconciler = coordinator(BY_ROOT);
   }
 
   private void assertStarts() {
