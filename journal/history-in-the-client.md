@@ -16,6 +16,14 @@ they are the only copy if the table is dropped before the next one is whole, and
 
 `LIVE` may repeat or come late, so the client stores nothing for it. Every doubt leaves rows held.
 
+## An id holds for one epoch
+
+A restore can give an id to another table, whose `LIVE` then freed the first one's held rows. A schema record now has its `epoch`, and the identity is the id with that.
+
+Carrying the old identity on for a table that keeps its name and id was turned down. After a later rename it would depend on the order in which the partitions of `schemas` are read.
+So an identity is a function of one record, and a lane that keeps its id across epochs only earns one more `LIVE`, for the former identity.
+A table that a restore gives both the name and the id of another passes for it, here as everywhere.
+
 ## Placements
 
 A `placement` in each change would have made every consumer key its rows by it, and BillingMirror's existing tables have no such column.

@@ -97,11 +97,10 @@ final class History {
   }
 
   private void release(Schema schema, long pos, List<Change> changes) {
-    if (released.add(schema.identity())) {
-      changes.add(Change.live(schema, pos));
-    }
-    if (!released.contains(schema.table()) && schemas.wasKnownByName(schema)) {
-      release(schema.knownByName(), pos, changes);
+    for (String identity : schemas.identitiesOf(schema)) {
+      if (released.add(identity)) {
+        changes.add(Change.live(schema.withIdentity(identity), pos));
+      }
     }
   }
 

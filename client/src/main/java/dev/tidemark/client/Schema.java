@@ -10,7 +10,8 @@ import java.util.List;
  * @param lanes how many lanes the table has. With several, an update can come as a delete and an
  *     insert. One that moves a row between partitions always does.
  * @param identity stays through a rename or a move, and differs for a later table of the same name.
- *     It is the source's id for the table, or the name if a release before 0.8.0 described it.
+ *     It is the source's id for the table with the epoch in which that holds, or the name if a
+ *     release before 0.8.0 described it.
  */
 public record Schema(
     String table,
@@ -44,8 +45,8 @@ public record Schema(
     this(table, schemaName, tableName, pos, columns, key, 1);
   }
 
-  Schema knownByName() {
-    return new Schema(table, schemaName, tableName, pos, columns, key, lanes);
+  Schema withIdentity(String other) {
+    return new Schema(table, schemaName, tableName, pos, columns, key, lanes, other);
   }
 
   /** A column, with the source's name for its type. */

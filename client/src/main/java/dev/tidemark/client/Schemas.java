@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -49,6 +50,14 @@ final class Schemas {
   /** By name, those of its tables in the order of their first descriptions. */
   private final Map<String, Set<String>> identities = new HashMap<>();
 
+  /** By lane, the source's id for the table that it last had, and that table's identity. */
+  private final Map<LaneId, Identified> lastIdentified = new HashMap<>();
+
+  private record Identified(long relation, String identity) {}
+
+  /** By identity, those of earlier epochs from which a table has kept both its name and its id. */
+  private final Map<String, Set<String>> earlier = new HashMap<>();
+
   /** By lane, where its seqs have jumped to. */
   private final Map<LaneId, Set<Long>> bases = new HashMap<>();
 
@@ -84,6 +93,13 @@ final class Schemas {
     identities
         .computeIfAbsent(schema.table(), unused -> new LinkedHashSet<>())
         .add(schema.identity());
+    if (json.has("relation")) {
+      Identified now = new Identified(json.number("relation"), schema.identity());
+      Identified last = lastIdentified.put(LaneId.of(json), now);
+      if (last != null && last.relation() == now.relation() && !last.equals(now)) {
+        earlier.computeIfAbsent(now.identity(), unused -> new HashSet<>()).add(last.identity());
+      }
+    }
     Version version =
         new Version(
             json.number("seq"),
@@ -117,7 +133,14 @@ final class Schemas {
         distinctColumns.computeIfAbsent(columns, first -> first),
         shape.list("key", String.class),
         json.has("lanes") ? (int) json.number("lanes") : 1,
-        json.has("relation") ? Long.toString(json.number("relation")) : json.text("table"));
+        identity(json));
+  }
+
+  /** A restore can give an id to another table, so an id holds only within its epoch. */
+  private static String identity(Json json) {
+    return json.has("relation")
+        ? json.number("relation") + (json.has("epoch") ? "@" + json.number("epoch") : "")
+        : json.text("table");
   }
 
   /** The schema at a position, for a lane whose last record up to there has this seq. */
@@ -141,14 +164,27 @@ final class Schemas {
         .early;
   }
 
+  /** The table's identity, and then all that it is known to have had before. */
+  List<String> identitiesOf(Schema schema) {
+    List<String> all = new ArrayList<>(List.of(schema.identity()));
+    for (int next = 0; next < all.size(); next++) {
+      for (String former : earlier.getOrDefault(all.get(next), Set.of())) {
+        if (!all.contains(former)) {
+          all.add(former);
+        }
+      }
+    }
+    if (all.stream().anyMatch(one -> wasKnownByName(schema.table(), one))) {
+      all.add(schema.table());
+    }
+    return all;
+  }
+
   /** Whether it is the first to be given an id, of a name that an earlier release gave none. */
-  boolean wasKnownByName(Schema schema) {
-    Set<String> all = identities.getOrDefault(schema.table(), Set.of());
-    return all.contains(schema.table())
-        && all.stream()
-            .filter(one -> !one.equals(schema.table()))
-            .limit(1)
-            .anyMatch(schema.identity()::equals);
+  private boolean wasKnownByName(String table, String identity) {
+    Set<String> all = identities.getOrDefault(table, Set.of());
+    return all.contains(table)
+        && all.stream().filter(one -> !one.equals(table)).limit(1).anyMatch(identity::equals);
   }
 
   boolean hasBaseFrom(LaneId lane, long seq) {

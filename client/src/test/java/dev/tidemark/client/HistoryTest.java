@@ -107,6 +107,49 @@ class HistoryTest {
   }
 
   @Test
+  void heldRowsStayThoughARestoreHasGivenTheirTablesIdToAnother() {
+    table.state = "copying";
+    table.identify(8, 2);
+    table.truncate(0);
+    table.insert(2);
+    table.truncate(0, "incomplete");
+    table.forget();
+    Table other = script.table("s.u");
+    other.identify(7, 2);
+    other.insert(3);
+    assertEveryConsumerHas("RECOPY 1", "INCOMPLETE 2", "s.u 3");
+  }
+
+  @Test
+  void heldRowsStayThoughATableOfTheNextEpochHasTheIdAndLaterTheName() {
+    table.state = "copying";
+    table.identify(8, 2);
+    table.truncate(0);
+    script.report();
+    table.identify(7, 2);
+    table.insert(3);
+    table.state = "live";
+    assertEveryConsumerHas("RECOPY 1", "s.t 3");
+  }
+
+  @Test
+  void heldRowsGoIfTheirTableHasKeptItsNameAndIdThroughRestoresAndIsThenRenamed() {
+    table.state = "copying";
+    for (int epoch = 2; epoch <= 3; epoch++) {
+      table.identify(7, epoch);
+      table.truncate(0);
+      table.insert(epoch);
+    }
+    assertEveryConsumerHas("RECOPY 1", "RECOPY 2", "s.t 3");
+    table.truncate(0);
+    table.forget();
+    Table renamed = script.table("s.u");
+    renamed.identify(7, 3);
+    renamed.insert(4);
+    assertEveryConsumerHas("s.u 4");
+  }
+
+  @Test
   void rowsThatAnEarlierReleaseDescribedAreHeldByName() {
     Table old = script.table("s.old");
     old.insert(5);

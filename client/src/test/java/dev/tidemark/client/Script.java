@@ -88,6 +88,12 @@ final class Script {
       describe("n", "json");
     }
 
+    /** Describes it with the id that it has in a later epoch. */
+    void identify(long relation, int epoch) {
+      described = json("'relation':%d,'epoch':%d,", relation, epoch);
+      describe("n", "json");
+    }
+
     /** The table's topic keeps the column "n". */
     void describeEarly(String column) {
       topics.append(

@@ -107,6 +107,56 @@ class HistoryIT {
     }
   }
 
+  @Test
+  void heldRowsStayThoughARestoreGivesTheirTablesIdToAnother() {
+    try (Rig started = Rig.on(TestSource.Kind.POSTGRES).nodes(1).build()) {
+      rig = started;
+      server = ((TestPostgres) rig.source()).server();
+      rig.startNodes();
+      createTable("steady", 1);
+      awaitLive();
+      Path backup = rig.directory().resolve("backup");
+      whileAllIsDown(() -> Programs.copy(server.dataDirectory(), backup));
+      long firstId = createTable("first", 2);
+      rig.startNodes();
+      awaitLive();
+      rig.run("pause", "public.first").succeeded();
+      rig.run("resnapshot", "--fresh", "public.first").succeeded();
+      RowArchive running = new RowArchive();
+      try (Subscription history = open()) {
+        follow(history, running, _ -> summary(running).containsKey("recopy first"));
+        whileAllIsDown(() -> Programs.copy(backup, server.dataDirectory()));
+        assertThat(createTable("second", 3)).isEqualTo(firstId);
+        rig.startNodes();
+        Programs.await(
+            "the restore is seen",
+            () -> rig.run("status", "--wait-live", "5").err().contains("new-epoch"));
+        rig.run("new-epoch", "--yes").succeeded();
+        awaitLive();
+        follow(history, running, cut -> cut.isExact() && cut.tables().containsKey("public.second"));
+      }
+
+      assertThat(summary(running))
+          .isEqualTo(
+              Map.of("present steady", "1 1", "recopy first", "1 2", "present second", "1 3"));
+    }
+  }
+
+  /** Returns its id. */
+  private long createTable(String name, int value) {
+    server.execute(
+        "CREATE TABLE %1$s AS SELECT %2$d AS n; ALTER TABLE %1$s REPLICA IDENTITY FULL"
+            .formatted(name, value));
+    return Long.parseLong(server.query("SELECT '%s'::regclass::oid".formatted(name)));
+  }
+
+  private void whileAllIsDown(Runnable action) {
+    rig.killNodes();
+    server.stop();
+    action.run();
+    server.resume();
+  }
+
   private void createDays() {
     server.execute(
         "CREATE DATABASE mirror", "CREATE TABLE scans (day int, n int) PARTITION BY LIST (day)");
