@@ -1,10 +1,14 @@
-# A scan stood still after faults (open)
+# A scan stood still after faults
 
-**Found by** a recorded run with default settings, three nodes and three brokers, on a machine with a load of about 80. Its seed was 81003, and 81001 and 81002 held.
+**Found by** a recorded run with three nodes and three brokers (seed 81003). The source restarted, a node was paused and a broker was killed, all during one copy.
+The table stayed at "scanned 75%" until the run ended, and `status` said "the scan's snapshot has been closed".
 
-**Seen.** The source restarted, a node was paused and a broker was killed, all during one copy. That table, which had three lanes, stayed at "scanned 75%" for over three minutes, until the run ended.
-`status` said "reads keep failing: the scan's snapshot has been closed", and the output's lag was under a second. The five other tables were live. No wrong record was seen.
+**Cause.** A scan started over only when no task claimed its snapshot. Readers that stall, as they do while a broker is away, get no more pieces, but one is kept so that others can join its snapshot.
+If the source then restarts, that reader never uses its connection again, and so never finds it gone. Each new task failed to join, for ever. A reader that hangs on a half-dead connection had the same effect.
+`CopyingTest` has both cases, and neither ended before the fix. The recorded run itself was not traced.
 
-**Cause.** Not traced, and the run was not repeated on 0.7.0, so it may be new.
-One guess, by reading `ScanPlan`: it starts over only when no task claims to hold the snapshot. A task that has stalled gets no more pieces and is kept as a holder, so it never learns that its session is gone, while each new task fails to join.
-A failed join could end the holders that it named.
+**Fix.** The planner believes a failed join over a claim. A task that finds the snapshots closed says so. They are not offered again, and their readers are ended if they have stalled.
+The same holds for a keyed scan whose table was rewritten, or whose source has failed over.
+
+**Why the simulator missed it.** No fault made a reader stall. That takes three seconds without progress from a node that still reports: a paused node falls silent first, a cut connection fails at once, and Kafka is never away for so long.
+`HungReads` now makes calls hang for up to nine seconds, and ends their connections meanwhile. Large keyless tables, which share a snapshot for long enough to be hit, were also never drawn.

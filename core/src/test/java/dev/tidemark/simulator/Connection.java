@@ -9,6 +9,9 @@ final class Connection {
   final String owner;
   boolean tailing;
 
+  /** Until then a call neither returns nor fails, though its node goes on reporting. */
+  long hungUntil;
+
   /** The relation whose snapshot it holds, and the id under which that is shared. */
   long reading;
 
@@ -55,7 +58,11 @@ final class Connection {
   }
 
   private void travel() {
-    database.world.sleep(database.world.latency());
+    World world = database.world;
+    world.sleep(world.latency());
+    if (hungUntil > world.now()) {
+      database.changed.await(() -> killed, hungUntil - world.now());
+    }
     check();
   }
 }

@@ -14,6 +14,7 @@ final class Host {
 
   long cutFromSourceUntil;
   long cutFromKafkaUntil;
+  long runsHungUntil;
 
   /** Whether its latest relay has read a journal whose head was lost, or found no slot. */
   boolean foundNoHead;

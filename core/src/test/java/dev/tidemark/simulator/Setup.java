@@ -43,8 +43,8 @@ record Setup(
     List<TableName> names = new ArrayList<>();
     // Only tables that are far smaller than a chunk, and wait together, are read in batches.
     boolean manyTiny = world.chance(0.15);
-    // And only keyed tables of many chunks are scanned under short snapshots.
-    boolean largeKeyed = !manyTiny && world.chance(0.15);
+    // And only tables of many chunks are scanned.
+    boolean large = !manyTiny && world.chance(0.2);
     for (int count = manyTiny ? 6 : 1 + world.random.nextInt(3); count > 0; count--) {
       names.add(new TableName("public", "t" + count));
       if (world.chance(0.3)) {
@@ -69,9 +69,9 @@ record Setup(
         false,
         names,
         1 + world.random.nextInt(3),
-        largeKeyed || ignoresDrops ? 1 : 0.3,
-        largeKeyed ? 100 : world.pick(List.of(6, 20, 60)),
-        manyTiny ? 3000 : largeKeyed ? 60 : world.pick(List.of(60L, 200L, 1000L)),
+        ignoresDrops ? 1 : large ? 0.6 : 0.3,
+        large ? 100 : world.pick(List.of(6, 20, 60)),
+        manyTiny ? 3000 : large ? 60 : world.pick(List.of(60L, 200L, 1000L)),
         world.pick(List.of(600L, 1L << 20, 1L << 20, 1L << 20)),
         world.pick(List.of(40, 1 << 20)),
         !debezium,

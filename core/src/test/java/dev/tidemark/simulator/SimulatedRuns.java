@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 record SimulatedRuns(Broker broker, Host host) implements RunStore {
   @Override
   public List<RunAddress> put(int shard, int spread, List<byte[]> blocks) {
+    broker.world.sleep(Math.max(0, host.runsHungUntil - broker.world.now()));
     return broker.call(
         host,
         () ->

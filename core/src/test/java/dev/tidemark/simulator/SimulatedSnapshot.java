@@ -16,6 +16,7 @@ final class SimulatedSnapshot implements Snapshot {
   private static final long PLACES = 1 << 20;
 
   final String id;
+  boolean isShared;
 
   private final Connection connection;
   private final Token token;
@@ -70,6 +71,7 @@ final class SimulatedSnapshot implements Snapshot {
 
   @Override
   public String share() {
+    isShared = true;
     return id;
   }
 

@@ -35,6 +35,7 @@ public final class Simulation {
 
   private final Network network;
   private final boolean dropsKeys;
+  private final boolean hangsReads;
   private final boolean replacesTables;
   private int started;
 
@@ -45,6 +46,7 @@ public final class Simulation {
     setup = seed % 7 == 5 ? setup.edited(setup.toml()) : setup;
     replacesTables = seed % 4 == 3;
     dropsKeys = seed % 3 == 0;
+    hangsReads = seed % 11 < 3;
     database = new Database(world);
     database.hasSecrets = setup.config().excludesColumns();
     broker =
@@ -140,6 +142,9 @@ public final class Simulation {
     }
     Faults faults = new Faults(this);
     faults.schedule();
+    if (hangsReads) {
+      new HungReads(world, database).schedule();
+    }
     if (database.hasSecrets) {
       secrets.attend();
     }

@@ -59,6 +59,7 @@ class SimulatorTest {
           "Kafka restored",
           "lane shown as parked",
           "late start",
+          "reads hung",
           "refused before its start",
           "REPAIR DELETE",
           "REPAIR READ",

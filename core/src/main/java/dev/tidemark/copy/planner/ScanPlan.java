@@ -9,6 +9,7 @@ import dev.tidemark.copy.task.ScanState;
 import dev.tidemark.copy.task.ScanState.Opened;
 import dev.tidemark.copy.task.ScanState.Piece;
 import dev.tidemark.copy.task.Task.Urgency;
+import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.copy.task.TaskStatus.Kind;
 import dev.tidemark.copy.task.TaskStatus.Phase;
 import dev.tidemark.copy.task.Work;
@@ -51,6 +52,10 @@ final class ScanPlan {
   private final long chunkBytes;
   private final Map<Integer, Piece> done = new TreeMap<>();
   private final Map<Long, Sent> sent = new HashMap<>();
+
+  /** The ids of snapshots that a task has tried to join, and found closed. */
+  private final Set<String> closed = new HashSet<>();
+
   private @Nullable ScanState scan;
 
   /** Since when the merger has been past the scan's low mark without having its window. */
@@ -92,6 +97,14 @@ final class ScanPlan {
     return true;
   }
 
+  /** Notes the snapshots that a task could not join. */
+  void hear(TaskStatus status) {
+    Sent order = sent.get(status.id());
+    if (order != null && status.phase() == Phase.FINISHED && status.scan() == null) {
+      closed.addAll(order.work().shared());
+    }
+  }
+
   /**
    * Starts the scan over if the merger, which is at {@code pos}, has lost its window. That is given
    * up when the readers fall silent, and they may be heard again, as after an outage of Kafka. It
@@ -119,6 +132,10 @@ final class ScanPlan {
     if (issuedTasks.standing(Kind.SCAN).anyMatch(issued -> issued.status().pos() > 0)) {
       return;
     }
+    // A reader that has stalled may never use its snapshot again, and so never find it gone.
+    tasks().stream()
+        .filter(issued -> issued.raced() && isClosed(issued))
+        .forEach(issuedTasks::drop);
     List<IssuedTask> holders =
         new ArrayList<>(tasks().stream().filter(issued -> issued.status().scan() != null).toList());
     if (scan != null && holders.isEmpty()) {
@@ -145,6 +162,7 @@ final class ScanPlan {
     scan = null;
     closedMillis = OptionalLong.empty();
     done.clear();
+    closed.clear();
     sent.clear();
   }
 
@@ -189,6 +207,7 @@ final class ScanPlan {
     holders.sort(Comparator.comparing(IssuedTask::raced).thenComparing(issued -> !anchors(issued)));
     List<String> shared =
         holders.stream()
+            .filter(issued -> !isClosed(issued))
             .limit(3)
             .map(issued -> requireNonNull(issued.status().scan()).shared())
             .toList();
@@ -229,7 +248,7 @@ final class ScanPlan {
       }
     }
     long working = holders.stream().filter(issued -> !issued.raced()).count();
-    long room = joinable ? readers - holders.size() : 0;
+    long room = joinable && !shared.isEmpty() ? readers - holders.size() : 0;
     long wanted = Math.min(room, Math.max(free.size(), 1 - working));
     for (long count = joining.size(); count < wanted && !issuedTasks.backingOff(); count++) {
       issue(table, new Work.Scan(layout, repair, opened, shared, List.of(), List.of(), false));
@@ -238,6 +257,11 @@ final class ScanPlan {
       joining.stream().filter(issued -> issued.is(Phase.QUEUED)).forEach(issuedTasks::drop);
     }
     sent.keySet().retainAll(tasks().stream().map(IssuedTask::id).toList());
+  }
+
+  private boolean isClosed(IssuedTask issued) {
+    ScanState state = issued.status().scan();
+    return state != null && closed.contains(state.shared());
   }
 
   private boolean anchors(IssuedTask issued) {

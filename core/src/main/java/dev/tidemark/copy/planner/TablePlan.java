@@ -110,6 +110,7 @@ final class TablePlan {
       dispatcher.release(node, status.id());
       return;
     }
+    scans.hear(status);
     issuedTasks.hear(node, status);
     if (status.kind() == Kind.READ && status.phase() == Phase.FINISHED) {
       ranges.learn(status);

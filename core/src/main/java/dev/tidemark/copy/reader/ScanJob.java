@@ -81,7 +81,10 @@ final class ScanJob implements Job {
   private TaskRunner.Step begin(Work.Scan work) {
     Opened toJoin = work.opened();
     if (toJoin != null) {
-      source.join(toJoin, work.shared());
+      if (!source.join(toJoin, work.shared())) {
+        // A task that finishes without a scan tells the planner that those snapshots are gone.
+        return TaskRunner.Step.IDLE;
+      }
       opened = toJoin;
     } else if (read == 0) {
       read = context.newRead();

@@ -47,16 +47,18 @@ final class ScanSource implements AutoCloseable {
     return new Opened(read, lowPos, first, extent, file, context.session().server());
   }
 
-  void join(Opened opened, List<String> ids) {
+  /** Returns false if none of the snapshots with these ids can serve the scan any more. */
+  boolean join(Opened opened, List<String> ids) {
     if (opened.byKey()) {
       if (context.session().server() != opened.server()) {
         // Earlier pieces may hold commits that the new primary never had, and that no log shows.
-        throw new SourceException("the source has failed over during the scan");
+        return false;
       }
       // A replica then serves no snapshot that is older than the scan's first.
       secure();
-      withOwnSnapshot(opened, _ -> {});
-      return;
+      try (Snapshot snapshot = begin()) {
+        return snapshot.file() == opened.file();
+      }
     }
     shared =
         ids.stream()
@@ -65,9 +67,7 @@ final class ScanSource implements AutoCloseable {
             .findFirst()
             .orElse(null);
     // A source that has restarted may use the same id for another snapshot.
-    if (shared == null || !shared.token().equals(opened.token())) {
-      throw new SourceException("the scan's snapshot has been closed");
-    }
+    return shared != null && shared.token().equals(opened.token());
   }
 
   /** The id by which others can join this task's snapshot. */

@@ -205,6 +205,31 @@ class CopyingTest {
   }
 
   @Test
+  void aScanStartsOverIfOnlyStalledReadersStillClaimItsLostSnapshot() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+    crew.nodes.values().forEach(node -> node.stuck = true);
+    crew.runFor(10_000);
+    // The readers still store the pieces that they had, and are then given no more.
+    crew.table.shared.clear();
+    crew.nodes.values().forEach(node -> node.stuck = false);
+    crew.runFor(1_000);
+    crew.table.restart();
+    finish(crew);
+  }
+
+  @Test
+  void aScanStartsOverIfItsLastReaderHangsOnALostSnapshot() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+    crew.nodes.get("a").stuck = true;
+    crew.table.restart();
+    crew.runUntil(crew.copy::complete);
+    crew.nodes.get("a").stuck = false;
+    finish(crew);
+  }
+
+  @Test
   void foldsGoOnWithoutTheSourceAfterEveryNodeIsReplaced() {
     Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
     crew.runUntil(() -> crew.copy.chunkSizes.size() > 10);

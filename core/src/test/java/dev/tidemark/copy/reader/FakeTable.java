@@ -8,6 +8,7 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -42,6 +43,13 @@ final class FakeTable {
   boolean sharing = true;
   int snapshots;
   int openSnapshots;
+  private int restarts;
+
+  /** Ends every snapshot. A reader learns of that only when it next uses its own. */
+  void restart() {
+    restarts++;
+    shared.clear();
+  }
 
   void add(Long id, String payload) {
     rows.add(
@@ -67,6 +75,7 @@ final class FakeTable {
     private String id = UNSHARED;
     private final List<Row> seen;
     private final Token token;
+    private final int boot = restarts;
 
     View(List<Row> seen, Token token) {
       this.seen = seen;
@@ -135,6 +144,9 @@ final class FakeTable {
     }
 
     private void give(List<Row> some, Consumer<Slice> images) {
+      if (boot != restarts) {
+        throw new SourceException("the source has restarted");
+      }
       rowsRead += some.size();
       some.forEach(row -> images.accept(row.image()));
     }

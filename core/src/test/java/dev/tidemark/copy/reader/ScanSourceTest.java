@@ -1,7 +1,6 @@
 package dev.tidemark.copy.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.copy.task.ScanState.Opened;
 import dev.tidemark.copy.task.Task;
@@ -31,10 +30,9 @@ class ScanSourceTest {
   @Test
   void noTaskJoinsItAfterAFailover() {
     Opened opened = task().open(1, 0, false);
-    task().join(opened, List.of());
+    assertThat(task().join(opened, List.of())).isTrue();
     server++;
-
-    assertThatThrownBy(() -> task().join(opened, List.of())).hasMessageContaining("failed over");
+    assertThat(task().join(opened, List.of())).isFalse();
   }
 
   @Test
@@ -42,7 +40,7 @@ class ScanSourceTest {
     Opened opened = task().open(1, 0, false);
     file++;
 
-    assertThatThrownBy(() -> task().join(opened, List.of())).hasMessageContaining("rewritten");
+    assertThat(task().join(opened, List.of())).isFalse();
   }
 
   private ScanSource task() {
