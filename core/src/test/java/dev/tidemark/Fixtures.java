@@ -58,6 +58,7 @@ public final class Fixtures {
         null,
         false,
         false,
+        false,
         false);
   }
 
@@ -79,6 +80,7 @@ public final class Fixtures {
         compact,
         ignoresDrops,
         null,
+        false,
         false,
         false,
         false);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lane zero, unless the table has several partitions. Equal rows have the same lane.
  * @param seq the record's id within its lane, or within the lane's early records
  * @param txid with {@code commitMicros}, zero if no source transaction is behind it
+ * @param alteration null unless {@code op} is {@link Op#ALTER}
  */
 public record Change(
     Schema schema,
@@ -27,8 +28,25 @@ public record Change(
     @Nullable Map<String, Object> after,
     long txid,
     long commitMicros,
-    Origin origin) {
+    Origin origin,
+    @Nullable Alteration alteration) {
   private static final int OVERHEAD_BYTES = 64;
+
+  /** For any but an {@link Op#ALTER}. */
+  public Change(
+      Schema schema,
+      int lane,
+      long seq,
+      long pos,
+      Op op,
+      long count,
+      @Nullable Map<String, Object> before,
+      @Nullable Map<String, Object> after,
+      long txid,
+      long commitMicros,
+      Origin origin) {
+    this(schema, lane, seq, pos, op, count, before, after, txid, commitMicros, origin, null);
+  }
 
   /** What happened. */
   public enum Op {
@@ -39,6 +57,11 @@ public record Change(
     DELETE,
     /** Remove every row that came with this change's table and lane. */
     TRUNCATE,
+    /**
+     * Apply the change's {@link Alteration} to every row that came with its table and lane. Its
+     * schema has the new columns.
+     */
+    ALTER,
     /**
      * Only in a {@linkplain SubscriptionBuilder#history history}, and with no row. The table with
      * this {@link Schema#identity} has a whole copy, so the rows that were held for it can go.
@@ -99,6 +122,6 @@ public record Change(
   }
 
   boolean isBusinessEvent() {
-    return op != Op.READ && origin == Origin.SOURCE;
+    return op != Op.READ && op != Op.ALTER && origin == Origin.SOURCE;
   }
 }

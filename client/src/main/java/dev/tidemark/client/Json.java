@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -88,6 +89,11 @@ record Json(Map<String, Object> members, String what) {
 
   Json object(String name) {
     return wrap(members.get(name));
+  }
+
+  /** An object that the member holds as text. */
+  Json parsed(String name) {
+    return parse(text(name).getBytes(UTF_8), what);
   }
 
   List<Json> objects(String name) {

@@ -143,18 +143,20 @@ record LaneRecord(
   }
 
   private Change change(Schema schema, Json row) {
+    Change.Op op = row.label("op", Change.Op.class);
     return new Change(
         schema,
         lane.lane(),
         row.number("seq"),
         pos(),
-        row.label("op", Change.Op.class),
+        op,
         row.number("count"),
         row.has("before") ? row.object("before").members() : null,
         row.has("after") ? row.object("after").members() : null,
         row.has("txid") ? row.number("txid") : 0,
         row.has("ts") ? row.number("ts") : 0,
-        row.has("origin") ? row.label("origin", Change.Origin.class) : Change.Origin.SOURCE);
+        row.has("origin") ? row.label("origin", Change.Origin.class) : Change.Origin.SOURCE,
+        op == Change.Op.ALTER ? Alteration.of(row) : null);
   }
 
   private static long[] numbers(ConsumerRecord<byte[], byte[]> record) {

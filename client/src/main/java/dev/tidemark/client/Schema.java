@@ -49,6 +49,16 @@ public record Schema(
     return new Schema(table, schemaName, tableName, pos, columns, key, lanes, other);
   }
 
-  /** A column, with the source's name for its type. */
-  public record Column(String name, String type, boolean nullable) {}
+  /**
+   * A column, with the source's name for its type.
+   *
+   * @param id stays through a rename, and is never that of another column of a table with the same
+   *     {@link Schema#identity} in one epoch. Zero if a release before 0.8.0 described it.
+   */
+  public record Column(String name, String type, boolean nullable, int id) {
+    /** With no id. */
+    public Column(String name, String type, boolean nullable) {
+      this(name, type, nullable, 0);
+    }
+  }
 }

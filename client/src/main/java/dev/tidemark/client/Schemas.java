@@ -123,7 +123,12 @@ final class Schemas {
   private Schema schema(Json json, Json shape) {
     List<Schema.Column> columns =
         shape.objects("columns").stream()
-            .map(one -> new Schema.Column(one.text("name"), one.text("type"), one.flag("nullable")))
+            .map(one ->
+                new Schema.Column(
+                    one.text("name"),
+                    one.text("type"),
+                    one.flag("nullable"),
+                    one.has("id") ? (int) one.number("id") : 0))
             .toList();
     return new Schema(
         json.text("table"),

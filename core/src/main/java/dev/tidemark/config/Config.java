@@ -213,7 +213,8 @@ public record Config(
             : null,
         false,
         debezium && output.debeziumSchemas() && lanes.stream().noneMatch(Config::hasOlderKeys),
-        debezium && output.truncateEvents());
+        debezium && output.truncateEvents(),
+        false);
   }
 
   /** Other keys would have its rows deleted downstream, so it gets them only once it has none. */

@@ -2,14 +2,15 @@ package dev.tidemark.output;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Alteration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One copy of a row changed, or the table was emptied, which has neither image. The images' bytes
- * never change, so any thread may hold them.
+ * One copy of a row changed, or the table was emptied or altered, which has neither image. The
+ * images' bytes never change, so any thread may hold them.
  *
  * @param txid zero if no source transaction is behind the record. Only the debezium format then
  *     writes {@code commitMicros}, which is that of a mark.
@@ -28,7 +29,8 @@ public record Change(
     @Nullable Origin origin,
     @Nullable Long afterSeq,
     @Nullable Slice otherHalf,
-    long number) {
+    long number,
+    @Nullable Alteration alteration) {
 
   public Change(
       long seq,
@@ -38,7 +40,12 @@ public record Change(
       long txid,
       long commitMicros,
       @Nullable Origin origin) {
-    this(seq, pos, before, after, txid, commitMicros, origin, null, null, 0);
+    this(seq, pos, before, after, txid, commitMicros, origin, null, null, 0, null);
+  }
+
+  /** The record that alters every row of a lane. */
+  public static Change altering(long seq, long pos, Alteration alteration) {
+    return new Change(seq, pos, null, null, 0, 0, null, null, null, 0, alteration);
   }
 
   /** Why a record that is no business event exists. */
@@ -81,21 +88,52 @@ public record Change(
 
   public Change withImages(@Nullable Slice newBefore, @Nullable Slice newAfter) {
     return new Change(
-        seq, pos, newBefore, newAfter, txid, commitMicros, origin, afterSeq, otherHalf, number);
+        seq,
+        pos,
+        newBefore,
+        newAfter,
+        txid,
+        commitMicros,
+        origin,
+        afterSeq,
+        otherHalf,
+        number,
+        alteration);
   }
 
   public Change following(long tableSeq) {
     return new Change(
-        seq, pos, before, after, txid, commitMicros, origin, tableSeq, otherHalf, number);
+        seq,
+        pos,
+        before,
+        after,
+        txid,
+        commitMicros,
+        origin,
+        tableSeq,
+        otherHalf,
+        number,
+        alteration);
   }
 
   public Change withOtherHalf(@Nullable Slice image) {
-    return new Change(seq, pos, before, after, txid, commitMicros, origin, afterSeq, image, number);
+    return new Change(
+        seq, pos, before, after, txid, commitMicros, origin, afterSeq, image, number, alteration);
   }
 
   public Change numbered(long place) {
     return new Change(
-        seq, pos, before, after, txid, commitMicros, origin, afterSeq, otherHalf, place);
+        seq,
+        pos,
+        before,
+        after,
+        txid,
+        commitMicros,
+        origin,
+        afterSeq,
+        otherHalf,
+        place,
+        alteration);
   }
 
   /** Walks changes as rows of output. {@code ending} is the last one's. */
@@ -108,12 +146,13 @@ public record Change(
               change.seq(),
               change.pos(),
               Op.of(change),
-              1,
+              change.alteration() == null ? 1 : 0,
               change.before(),
               change.after(),
               change.txid(),
               change.commitMicros(),
-              change.origin()),
+              change.origin(),
+              change.alteration()),
           index == run.size() - 1 ? ending : RecordFlags.MORE);
     }
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.output;
 
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch of the records' positions; zero for the first, which records do not name
  * @param earlySeq only in a schema record: the first early record that it describes
  * @param earlyShape only in a schema record: that of early records, if it is not the capture's
+ * @param alteration only in a schema record: what the lane's rows undergo as this shape begins
  */
 public record Lane(
     Capture capture,
@@ -25,9 +27,10 @@ public record Lane(
     List<Long> relations,
     int epoch,
     long earlySeq,
-    @Nullable Shape earlyShape) {
+    @Nullable Shape earlyShape,
+    @Nullable Alteration alteration) {
   public Lane(Capture capture, int index, long freshSeq, @Nullable ShardProgress lastReport) {
-    this(capture, index, freshSeq, lastReport, List.of(), 0, 0, null);
+    this(capture, index, freshSeq, lastReport, List.of(), 0, 0, null, null);
   }
 
   public Lane(Capture capture, int index, long freshSeq) {
@@ -41,14 +44,30 @@ public record Lane(
   public Lane inEpoch(int present) {
     return present <= 1
         ? this
-        : new Lane(capture, index, freshSeq, lastReport, relations, present, earlySeq, earlyShape);
+        : new Lane(
+            capture,
+            index,
+            freshSeq,
+            lastReport,
+            relations,
+            present,
+            earlySeq,
+            earlyShape,
+            alteration);
   }
 
   public Lane withRelations(List<Long> gone) {
-    return new Lane(capture, index, freshSeq, lastReport, gone, epoch, earlySeq, earlyShape);
+    return new Lane(
+        capture, index, freshSeq, lastReport, gone, epoch, earlySeq, earlyShape, alteration);
   }
 
   public Lane describingEarly(long fromSeq, @Nullable Shape shape) {
-    return new Lane(capture, index, freshSeq, lastReport, relations, epoch, fromSeq, shape);
+    return new Lane(
+        capture, index, freshSeq, lastReport, relations, epoch, fromSeq, shape, alteration);
+  }
+
+  public Lane altered(Alteration by) {
+    return new Lane(
+        capture, index, freshSeq, lastReport, relations, epoch, earlySeq, earlyShape, by);
   }
 }

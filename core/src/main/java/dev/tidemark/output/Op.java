@@ -11,7 +11,8 @@ public enum Op {
   INSERT,
   UPDATE,
   DELETE,
-  TRUNCATE;
+  TRUNCATE,
+  ALTER;
 
   private static final Op[] ALL = values();
 
@@ -32,6 +33,9 @@ public enum Op {
   }
 
   public static Op of(Change change) {
+    if (change.alteration() != null) {
+      return ALTER;
+    }
     if (change.before() == null) {
       return change.after() == null ? TRUNCATE : INSERT;
     }

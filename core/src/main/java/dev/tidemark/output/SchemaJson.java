@@ -7,6 +7,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Dealing;
@@ -32,6 +33,8 @@ public final class SchemaJson {
   private static final String RELATIONS = "relations";
   private static final String DEALING = "dealing";
   private static final String QUALIFIED_KEY = "qualified_key";
+  private static final String ALTER = "alter";
+  private static final String DELIMITER = "delimiter";
 
   private SchemaJson() {}
 
@@ -70,6 +73,9 @@ public final class SchemaJson {
     describe(capture.shape(), json);
     if (lane.earlyShape() != null) {
       describe(lane.earlyShape(), json.putObject("early"));
+    }
+    if (lane.alteration() != null) {
+      json.set(ALTER, AlterationJson.write(lane.alteration(), capture.shape()));
     }
     dealing(lane).ifPresent(one -> json.set(DEALING, JsonMapper.shared().valueToTree(one)));
     if (lane.lastReport() != null) {
@@ -161,6 +167,11 @@ public final class SchemaJson {
     return json.has(LAST_REPORT) ? Optional.empty() : Optional.of(shape(json));
   }
 
+  /** What the lane's rows have undergone where the record begins to hold. */
+  public static Optional<Alteration> alteration(Slice value) {
+    return JsonMapper.shared().readTree(value.toArray()).optional(ALTER).map(AlterationJson::read);
+  }
+
   /** That of the table which it describes; zero if the release that wrote it gave none. */
   public static long relation(Slice value) {
     return JsonMapper.shared().readTree(value.toArray()).path("relation").asLong(0);
@@ -227,12 +238,14 @@ public final class SchemaJson {
             .valueStream()
             .map(one ->
                 new Column(
+                    0,
                     one.path("name").asString(),
                     one.path("type").asString(),
                     Column.Kind.valueOf(one.path("kind").asString().toUpperCase(Locale.ROOT)),
                     Column.Order.NONE,
                     one.path("nullable").asBoolean(),
-                    one.path("labels").valueStream().map(JsonNode::asString).toList()))
+                    one.path("labels").valueStream().map(JsonNode::asString).toList(),
+                    one.optional(DELIMITER).map(text -> text.asString().charAt(0)).orElse(null)))
             .toList();
     List<String> names = columns.stream().map(Column::name).toList();
     List<Integer> key =
@@ -254,6 +267,12 @@ public final class SchemaJson {
               .put("type", column.type())
               .put("kind", lowerCase(column.kind()))
               .put("nullable", column.nullable());
+      if (column.id() != 0) {
+        one.put("id", column.id());
+      }
+      if (column.delimiter() != null) {
+        one.put(DELIMITER, column.delimiter().toString());
+      }
       if (!column.labels().isEmpty()) {
         column.labels().forEach(one.putArray("labels")::add);
       }

@@ -154,6 +154,7 @@ class SinkAuditTest {
             "p",
             false,
             keyPrecision,
+            false,
             false);
     return Samples.capture(
         placement, kept, columns, IntStream.range(0, keyColumns).boxed().toList());

@@ -1,5 +1,6 @@
 package dev.tidemark.model.progress;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -109,11 +110,12 @@ public final class ProgressJson {
     return names.stream().map(name -> new TableName(name.schema(), name.name())).toList();
   }
 
-  private static Digest parseDigest(long rows, String hex) {
+  private static Digest parseDigest(long rows, String hex, int alterations) {
     return new Digest(
         rows,
         HexFormat.fromHexDigitsToLong(hex, 0, HALF_DIGITS),
-        HexFormat.fromHexDigitsToLong(hex, HALF_DIGITS, 2 * HALF_DIGITS));
+        HexFormat.fromHexDigitsToLong(hex, HALF_DIGITS, 2 * HALF_DIGITS),
+        alterations);
   }
 
   private record Report(
@@ -171,7 +173,9 @@ public final class ProgressJson {
       long firstSeq,
       long earlySeq,
       long rows,
-      String digest,
+      @Nullable String digest,
+      @Nullable String checksum,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int alterations,
       @Nullable Format format,
       LaneProgress.@Nullable Gap gap,
       @Nullable Long eventsTo,
@@ -205,6 +209,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean truncateEvents,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean evolves,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<NameReport> parents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
@@ -221,6 +226,7 @@ public final class ProgressJson {
       Placement placement = lane.placement();
       Settings settings = lane.settings();
       LaneProgress.Frozen frozen = lane.frozen();
+      int alterations = lane.digest().alterations();
       return new LaneReport(
           placement.table().toString(),
           placement.table().schema(),
@@ -234,7 +240,9 @@ public final class ProgressJson {
           lane.firstSeq(),
           lane.earlySeq(),
           lane.digest().rows(),
-          lane.digest().hex(),
+          alterations == 0 ? lane.digest().hex() : null,
+          alterations == 0 ? null : lane.digest().hex(),
+          alterations,
           settings == null ? null : settings.format(),
           lane.gap(),
           lane.eventsTo(),
@@ -270,6 +278,7 @@ public final class ProgressJson {
           settings != null && settings.plainKeys(),
           settings != null && settings.keyPrecision(),
           settings != null && settings.truncateEvents(),
+          settings != null && settings.evolves(),
           placement.parents().stream()
               .map(one -> new NameReport(one.schema(), one.table()))
               .toList(),
@@ -320,15 +329,17 @@ public final class ProgressJson {
                       : null,
                   plainKeys,
                   keyPrecision,
-                  truncateEvents),
+                  truncateEvents,
+                  evolves),
           generation,
           usedSeq == null ? seq : usedSeq,
           earlySeq,
           firstSeq,
-          parseDigest(rows, digest),
+          parseDigest(rows, requireNonNull(alterations == 0 ? digest : checksum), alterations),
           frozen == null
               ? null
-              : new LaneProgress.Frozen(frozen.seq(), parseDigest(frozen.rows(), frozen.digest())),
+              : new LaneProgress.Frozen(
+                  frozen.seq(), parseDigest(frozen.rows(), frozen.digest(), alterations)),
           copiedRows,
           copiedBytes,
           estimatedRows,

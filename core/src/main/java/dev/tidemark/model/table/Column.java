@@ -25,6 +25,8 @@ public record Column(
     boolean nullable,
     List<String> labels,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Character delimiter) {
+  private static final List<String> INTEGERS = List.of("smallint", "integer", "bigint");
+
   /** A node may hold a million columns, of which many share a name and most a type. */
   public Column {
     name = name.intern();
@@ -49,6 +51,15 @@ public record Column(
   /** Whether it has all the labels of {@code older}, in their order. */
   boolean hasLabelsOf(Column older) {
     return labels.stream().filter(Set.copyOf(older.labels)::contains).toList().equals(older.labels);
+  }
+
+  /** Whether each value of {@code older} is one of this column too, with the same text. */
+  boolean admits(Column older) {
+    int width = INTEGERS.indexOf(older.type);
+    boolean fits =
+        unlimited(type).equals(unlimited(older.type))
+            || (width >= 0 && INTEGERS.indexOf(type) > width);
+    return fits && labels.containsAll(older.labels) && Objects.equals(delimiter, older.delimiter);
   }
 
   /** Whether a value appears in the output as it did under {@code older}. */

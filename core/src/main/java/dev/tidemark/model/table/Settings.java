@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     that, so such a table is given new ones.
  * @param keyPrecision whether a key's schema gives a whole decimal a precision. Releases before
  *     0.7.0 gave none.
+ * @param evolves whether a change of columns alters the rows that were emitted
  */
 public record Settings(
     Format format,
@@ -26,12 +27,13 @@ public record Settings(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean truncateEvents) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean truncateEvents,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean evolves) {
 
   /** With every option off. */
   public static Settings of(Format format) {
     return new Settings(
-        format, false, false, false, false, false, false, null, false, false, false);
+        format, false, false, false, false, false, false, null, false, false, false, false);
   }
 
   public Settings withIgnoresDrops(boolean ignores) {
@@ -46,7 +48,24 @@ public record Settings(
         pipeline,
         plainKeys,
         keyPrecision,
-        truncateEvents);
+        truncateEvents,
+        evolves);
+  }
+
+  public Settings evolving() {
+    return new Settings(
+        format,
+        false,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        ignoresDrops,
+        pipeline,
+        plainKeys,
+        keyPrecision,
+        truncateEvents,
+        true);
   }
 
   /** With another {@link #pipeline} and {@link #plainKeys}, which both shape its Kafka keys. */
@@ -62,7 +81,8 @@ public record Settings(
         name,
         plain,
         keyPrecision,
-        truncateEvents);
+        truncateEvents,
+        evolves);
   }
 
   /** For those of the config: whether a lane that reports the others has taken them up. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param omitted the names of the columns that are left out
  * @param priorColumns where the log tells of DDL, how many of the columns the table had before it.
  *     Null elsewhere, and if the source does not say.
+ * @param added where the log tells of DDL that did nothing to stored values but add, drop and
+ *     rename columns, the captured ones that it added. Null elsewhere, and if a value is not known.
  * @param attachment null if the source does not say
  */
 public record Shape(
@@ -33,7 +36,12 @@ public record Shape(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> omitted,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer priorColumns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Added> added,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Attachment attachment) {
+
+  /** A new column, with the source's text for the value that it has in every older row. */
+  public record Added(
+      int id, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String initial) {}
 
   public Shape(
       TableName name,
@@ -43,7 +51,7 @@ public record Shape(
       List<Integer> key,
       List<List<Integer>> indexes,
       List<String> omitted) {
-    this(name, relation, layout, columns, key, indexes, omitted, null, null);
+    this(name, relation, layout, columns, key, indexes, omitted, null, null, null);
   }
 
   /** For a table that has no other columns. */
@@ -58,12 +66,13 @@ public record Shape(
   }
 
   public Shape withAttachment(@Nullable Attachment other) {
-    return new Shape(name, relation, layout, columns, key, indexes, omitted, priorColumns, other);
+    return new Shape(
+        name, relation, layout, columns, key, indexes, omitted, priorColumns, added, other);
   }
 
   Shape withKey(List<Integer> other) {
     return new Shape(
-        name, relation, layout, columns, other, indexes, omitted, priorColumns, attachment);
+        name, relation, layout, columns, other, indexes, omitted, priorColumns, added, attachment);
   }
 
   /** True if the source does not say. */
@@ -77,17 +86,40 @@ public record Shape(
 
   /** Whether its columns are the very ones of {@code other}, as far as that has ids. */
   public boolean hasIdsOf(Shape other) {
-    List<Integer> ids = other.columns.stream().map(Column::id).toList();
-    return ids.contains(0) || ids.equals(columns.stream().map(Column::id).toList());
+    return other.ids().contains(0) || other.ids().equals(ids());
+  }
+
+  public List<Integer> ids() {
+    return columns.stream().map(Column::id).toList();
+  }
+
+  /** Of the columns in these places. */
+  public List<Integer> ids(List<Integer> places) {
+    return places.stream().map(place -> columns.get(place).id()).toList();
+  }
+
+  public Optional<Column> withId(int id) {
+    return columns.stream().filter(column -> column.id() == id).findFirst();
   }
 
   /** The place of the column with this id, or -1. */
   public int placeOf(int id) {
-    return columns.stream().map(Column::id).toList().indexOf(id);
+    return ids().indexOf(id);
   }
 
   public Shape withPriorColumns(@Nullable Integer count) {
-    return new Shape(name, relation, layout, columns, key, indexes, omitted, count, attachment);
+    return new Shape(
+        name, relation, layout, columns, key, indexes, omitted, count, added, attachment);
+  }
+
+  public Shape withAdded(@Nullable List<Added> others) {
+    return new Shape(
+        name, relation, layout, columns, key, indexes, omitted, priorColumns, others, attachment);
+  }
+
+  /** Without what only the log says of the DDL that made it. */
+  public Shape bare() {
+    return withPriorColumns(null).withAdded(null);
   }
 
   /**
@@ -126,6 +158,7 @@ public record Shape(
         indexes,
         omitted,
         priorColumns,
+        added,
         attachment);
   }
 

@@ -4,8 +4,10 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.output.AlterationJson;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.CopiedRows;
@@ -22,18 +24,30 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The arrow format: one record for each segment or run of changes. See docs/formats.md. */
 public final class ArrowCodec implements Codec {
+  /** An alter is a batch of its own, with no column of the table and one for its members. */
+  private static final List<Field> ALTER =
+      Stream.concat(
+              Field.ofRecord(List.of()).stream(),
+              Stream.of(new Field("alter", Field.Type.UTF8, false, List.of())))
+          .toList();
+
+  private static final Slice ALTER_SCHEMA = Messages.schema(ALTER);
+
+  private final Shape shape;
   private final List<Column> columns;
   private final List<Field> flattened;
   private final Slice schema;
 
   public ArrowCodec(Shape shape) {
-    this(shape.columns());
+    this(shape, shape.columns());
   }
 
-  private ArrowCodec(List<Column> columns) {
+  private ArrowCodec(Shape shape, List<Column> columns) {
+    this.shape = shape;
     this.columns = columns;
     List<Field> fields = Field.ofRecord(columns);
     flattened = Field.flatten(fields);
@@ -42,29 +56,36 @@ public final class ArrowCodec implements Codec {
 
   @Override
   public void changes(List<Change> run, RecordFlags ending, RecordSink sink) {
-    Vector[] vectors = vectors(run.size());
-    Change.forEach(run, ending, new RowVectors(vectors)::add);
     Change first = run.getFirst();
+    Alteration alteration = first.alteration();
+    Vector[] vectors = vectors(alteration == null ? flattened : ALTER, run.size());
+    Change.forEach(run, ending, new RowVectors(vectors)::add);
+    if (alteration != null) {
+      Slice members = Slice.utf8(AlterationJson.write(alteration, shape).toString());
+      vectors[RowVectors.FIXED_COLUMNS].setText(
+          0, members.array(), members.offset(), members.length());
+    }
+    sink.value().write(alteration == null ? schema : ALTER_SCHEMA);
     write(run.size(), vectors, first.seq(), run.getLast().seq(), first.pos(), sink);
   }
 
   @Override
   public void rows(CopiedRows copied, RecordFlags ending, RecordSink sink) {
     int entries = copied.rows().entries();
-    Vector[] vectors = vectors(entries);
+    Vector[] vectors = vectors(flattened, entries);
     copied.forEach(ending, new RowVectors(vectors)::add);
+    sink.value().write(schema);
     write(entries, vectors, copied.firstSeq(), copied.firstSeq() + entries - 1, copied.pos(), sink);
   }
 
-  private Vector[] vectors(int rows) {
+  private static Vector[] vectors(List<Field> flattened, int rows) {
     Vector[] vectors = new Vector[flattened.size()];
     Arrays.setAll(vectors, index -> new Vector(flattened.get(index).type(), rows));
     return vectors;
   }
 
-  private void write(
+  private static void write(
       int rows, Vector[] vectors, long firstSeq, long lastSeq, long pos, RecordSink sink) {
-    sink.value().write(schema);
     Bodies.write(sink.value(), rows, vectors);
     Messages.writeEnd(sink.value());
     sink.header(RecordSink.LAST_SEQ, lastSeq);
@@ -93,10 +114,15 @@ public final class ArrowCodec implements Codec {
   private List<OutputRow> read(ByteReader in, Map<Integer, ArrowCodec> byColumns) {
     Slice foundSchema = Messages.next(in);
     Messages.Layout layout = Messages.readBatch(Messages.next(in));
+    if (Messages.next(new ByteReader(ALTER_SCHEMA)).equals(foundSchema)) {
+      return List.of(readAlter(Vector.readAll(ALTER, layout, in)));
+    }
     ArrowCodec writer =
         byColumns.computeIfAbsent(
             (layout.nullCounts().length - RowVectors.FIXED_COLUMNS) / 2,
-            count -> new ArrowCodec(columns.subList(0, Objects.checkIndex(count, columns.size()))));
+            count ->
+                new ArrowCodec(
+                    shape, columns.subList(0, Objects.checkIndex(count, columns.size()))));
     if (!Messages.next(new ByteReader(writer.schema)).equals(foundSchema)) {
       throw new DamagedDataException("an arrow record does not have its table's shape");
     }
@@ -108,5 +134,12 @@ public final class ArrowCodec implements Codec {
       rows.add(found.get(row, image, scratch));
     }
     return rows;
+  }
+
+  private static OutputRow readAlter(Vector[] vectors) {
+    OutputRow row = new RowVectors(vectors).get(0, new ImageBuilder(), new ByteWriter(32));
+    Alteration alteration = AlterationJson.read(vectors[RowVectors.FIXED_COLUMNS].textAt(0));
+    return new OutputRow(
+        row.seq(), row.pos(), row.op(), row.count(), null, null, 0, 0, null, alteration);
   }
 }

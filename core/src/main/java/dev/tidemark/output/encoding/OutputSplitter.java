@@ -114,12 +114,13 @@ public final class OutputSplitter {
   /** As {@link Output#change}. */
   public void change(Change change, RecordFlags last) {
     releaseReads();
-    if (!run.isEmpty() && run.getLast().seq() + 1 != change.seq()) {
+    boolean alone = change.alteration() != null;
+    if (!run.isEmpty() && (alone || run.getLast().seq() + 1 != change.seq())) {
       endRun(RecordFlags.MORE);
     }
     run.add(change);
     runBytes += bytesOf(change);
-    if (format != Format.ARROW || last != RecordFlags.MORE || runBytes >= RUN_BYTES) {
+    if (alone || format != Format.ARROW || last != RecordFlags.MORE || runBytes >= RUN_BYTES) {
       endRun(last);
     }
   }

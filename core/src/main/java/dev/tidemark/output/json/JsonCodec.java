@@ -4,6 +4,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.output.AlterationJson;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
@@ -34,12 +35,14 @@ public final class JsonCodec implements Codec {
   private static final Slice LAST = Slice.utf8(",\"last\":true,\"exact\":false}");
   private static final Slice EXACT = Slice.utf8(",\"last\":true,\"exact\":true}");
 
+  private final Shape shape;
   private final int columns;
   private final JsonObjects row;
   private final JsonObjects key;
 
   public JsonCodec(Shape shape) {
     List<PlainValue> values = shape.columns().stream().map(PlainValue::of).toList();
+    this.shape = shape;
     columns = values.size();
     row = JsonObjects.ofAll(shape, values);
     key = new JsonObjects(shape, shape.key(), values);
@@ -100,6 +103,10 @@ public final class JsonCodec implements Codec {
       row.write(out, outputRow.before(), cells);
       out.write(AFTER);
       row.write(out, outputRow.after(), cells);
+      if (outputRow.alteration() != null) {
+        String members = AlterationJson.write(outputRow.alteration(), shape).toString();
+        out.write(Slice.utf8("," + members.substring(1, members.length() - 1)));
+      }
       if (outputRow.txid() != 0) {
         out.write(TXID);
         Decimal.write(out, outputRow.txid());
@@ -117,7 +124,7 @@ public final class JsonCodec implements Codec {
             case LAST -> LAST;
             case EXACT -> EXACT;
           });
-      if (!key.isEmpty() && outputRow.op() != Op.TRUNCATE) {
+      if (!key.isEmpty() && (outputRow.before() != null || outputRow.after() != null)) {
         key.write(sink.key(), cells); // The cells are the after-image's, if there is one.
       }
       sink.finish(outputRow.seq(), outputRow.pos());
@@ -127,10 +134,11 @@ public final class JsonCodec implements Codec {
   @Override
   public Consumer<Slice> decoder(Consumer<OutputRow> sink) {
     ImageBuilder image = new ImageBuilder();
-    return value -> sink.accept(read(new JsonScanner(value), image));
+    return value -> sink.accept(read(value, image));
   }
 
-  private OutputRow read(JsonScanner in, ImageBuilder image) {
+  private OutputRow read(Slice value, ImageBuilder image) {
+    JsonScanner in = new JsonScanner(value);
     image.clear();
     in.expect(SEQ);
     long seq = in.number();
@@ -144,6 +152,10 @@ public final class JsonCodec implements Codec {
     Slice before = row.read(in, Map.of(), image);
     in.expect(AFTER);
     Slice after = row.read(in, Map.of(), image);
+    if (op == Op.ALTER) {
+      return new OutputRow(
+          seq, pos, op, count, before, after, 0, 0, null, AlterationJson.read(value));
+    }
     long txid = in.take(TXID) ? in.number() : 0;
     long commitMicros = in.take(TS) ? in.number() : 0;
     Change.Origin origin = in.take(ORIGIN) ? Change.Origin.labelled(in.string()) : null;

@@ -236,7 +236,18 @@ class ClosedNamesTest {
   void rowsWhoseRecordsHaveExpiredGetATruncateEventOnlyIfThatIsAskedFor(boolean asked) {
     Settings settings =
         new Settings(
-            Format.DEBEZIUM, false, false, false, false, false, false, "p", false, false, asked);
+            Format.DEBEZIUM,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            "p",
+            false,
+            false,
+            asked,
+            false);
     Capture table = new Capture(PLAIN.shape(), TABLE, settings, List.of());
     shard.goLiveWithARow(table);
     shard.mark(new Mark.Resnapshot(TABLE));
@@ -253,7 +264,18 @@ class ClosedNamesTest {
   void theTruncateEventOfALiveTableSaysDroppedThoughItsRecordsHaveExpired() {
     Settings settings =
         new Settings(
-            Format.DEBEZIUM, false, false, false, false, false, false, "p", false, false, true);
+            Format.DEBEZIUM,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            "p",
+            false,
+            false,
+            true,
+            false);
     shard.goLiveWithARow(new Capture(PLAIN.shape(), TABLE, settings, List.of()));
     drop();
     retire(false);

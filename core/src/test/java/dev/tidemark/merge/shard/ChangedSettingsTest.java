@@ -85,10 +85,32 @@ class ChangedSettingsTest {
     List<Column> columns = List.of(Samples.column("c", "numeric(18,0)"));
     Settings older =
         new Settings(
-            Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, false, false);
+            Format.DEBEZIUM,
+            false,
+            true,
+            false,
+            false,
+            compact,
+            false,
+            "p",
+            false,
+            false,
+            false,
+            false);
     Settings newer =
         new Settings(
-            Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, true, false);
+            Format.DEBEZIUM,
+            false,
+            true,
+            false,
+            false,
+            compact,
+            false,
+            "p",
+            false,
+            true,
+            false,
+            false);
     table.capture = capture(PLACEMENT, older, columns, List.of(0));
     table.goLive();
     shard.insert("1");

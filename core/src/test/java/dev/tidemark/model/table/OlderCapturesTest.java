@@ -19,7 +19,18 @@ class OlderCapturesTest {
     Capture sample = Samples.capture(Samples.placement("p", "t", 0, 1), Format.DEBEZIUM);
     Settings settings =
         new Settings(
-            Format.DEBEZIUM, false, true, false, false, false, false, "p", false, newer, false);
+            Format.DEBEZIUM,
+            false,
+            true,
+            false,
+            false,
+            false,
+            false,
+            "p",
+            false,
+            newer,
+            false,
+            false);
     RowHashes hashes =
         new RowHashes(
             List.of(0), List.of(), List.of(0), newer ? List.of(Spelling.DATE) : List.of());

@@ -81,6 +81,7 @@ class ConnectSchemasTest {
             "p",
             false,
             keyPrecision,
+            false,
             false);
     List<Column> columns = List.of(Samples.column("id", type));
     Recorder out =

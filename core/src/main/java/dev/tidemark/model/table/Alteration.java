@@ -1,0 +1,109 @@
+package dev.tidemark.model.table;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.Image;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a change of columns does to each row that consumers hold: it drops, then renames all at
+ * once, then adds. See journal/evolve.md.
+ *
+ * @param drop also has each column whose values do not fit its new type, and so become NULL
+ * @param add the source's text for each new column that is not NULL
+ */
+public record Alteration(List<String> drop, Map<String, String> rename, Map<String, String> add) {
+  /** Of a new column with no value, which changes no row. */
+  public static final Alteration NONE = new Alteration(List.of(), Map.of(), Map.of());
+
+  public Alteration {
+    drop = List.copyOf(drop);
+    rename = Collections.unmodifiableMap(new LinkedHashMap<>(rename));
+    add = Collections.unmodifiableMap(new LinkedHashMap<>(add));
+  }
+
+  /**
+   * Columns are matched by their ids. Empty unless both shapes are of one table with one key, and
+   * the config has neither left a column out nor let one in.
+   *
+   * @param added a new column that is not among these is taken to be NULL
+   */
+  public static Optional<Alteration> between(Shape old, Shape next, List<Shape.Added> added) {
+    List<String> drop = new ArrayList<>();
+    Map<String, String> rename = new LinkedHashMap<>();
+    for (Column was : old.columns()) {
+      Column now = next.withId(was.id()).filter(column -> column.admits(was)).orElse(null);
+      if (now == null) {
+        drop.add(was.name());
+      } else if (!now.name().equals(was.name())) {
+        rename.put(was.name(), now.name());
+      }
+    }
+
+    Map<String, String> add = new LinkedHashMap<>();
+    for (Shape.Added column : added) {
+      if (column.initial() != null && old.placeOf(column.id()) < 0) {
+        next.withId(column.id()).ifPresent(now -> add.put(now.name(), column.initial()));
+      }
+    }
+
+    boolean sameKey =
+        old.ids(old.key()).equals(next.ids(next.key()))
+            && old.key().stream().map(old.names()::get).noneMatch(drop::contains);
+    return sameKey && isLater(next, old)
+        ? Optional.of(new Alteration(drop, rename, add))
+        : Optional.empty();
+  }
+
+  public boolean isEmpty() {
+    return equals(NONE);
+  }
+
+  /** A rename alone leaves each row's image as it is. */
+  public boolean changesImages() {
+    return !drop.isEmpty() || !add.isEmpty();
+  }
+
+  /** Turns an image with the columns {@code from} into one with the columns {@code to}. */
+  public UnaryOperator<Slice> conversion(List<String> from, List<String> to) {
+    List<@Nullable String> renamed = new ArrayList<>();
+    from.forEach(name -> renamed.add(drop.contains(name) ? null : rename.getOrDefault(name, name)));
+    int[] sources = to.stream().mapToInt(renamed::indexOf).toArray();
+    List<@Nullable Slice> values = new ArrayList<>();
+    to.forEach(name -> values.add(add.containsKey(name) ? Slice.utf8(add.get(name)) : null));
+
+    return image -> {
+      List<@Nullable Slice> cells = Image.cells(image);
+      ByteWriter out = new ByteWriter(image.length() + sources.length);
+      int kept = 0;
+      for (int place = 0; place < sources.length; place++) {
+        int source = sources[place];
+        Slice cell =
+            source < 0 ? values.get(place) : source < cells.size() ? cells.get(source) : null;
+        out.writeSized(cell);
+        kept = cell == null ? kept : out.length();
+      }
+      return new Slice(out.array(), 0, kept);
+    };
+  }
+
+  /** Whether {@code next} is the same table, with some of its columns and then only new ones. */
+  private static boolean isLater(Shape next, Shape old) {
+    List<Integer> ids = next.ids();
+    List<Integer> kept = old.ids().stream().filter(ids::contains).toList();
+    boolean lostOne = kept.size() < old.columns().size();
+    return next.relation() == old.relation()
+        && next.name().equals(old.name())
+        && !old.ids().contains(0)
+        && ids.subList(0, kept.size()).equals(kept)
+        && next.omitted().containsAll(old.omitted())
+        && (!lostOne || old.omitted().containsAll(next.omitted()));
+  }
+}

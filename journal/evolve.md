@@ -1,0 +1,45 @@
+# Following migrations with no new copy
+
+## The problem
+
+Four of six routine Django migrations emptied the table downstream and copied it again: a new column with a default, a rename, a drop,
+and `int` to `bigint`. A table of 6 TB might never finish a copy between two weekly releases. Yet the first three change every row in a
+way that fits in one sentence.
+
+## The design
+
+Under `on_schema_change = "evolve"`, that sentence is one record in each lane. An `Alteration` drops columns, renames them all at once, and adds values.
+The merger works it out from two shapes of one relation, by the columns' ids. Everyone else goes by its names alone.
+
+| where | what |
+|---|---|
+| The log | `Shape.added` is the source's word that a command only added, dropped and renamed columns, with each new column's value. `imagesChanged` means what it did, so `"copy"` and `"stop"` run as before. |
+| The table's topic | In `json` and `arrow`, a record with `op` `alter`, which already has the new schema. `debezium` has none. |
+| `schemas` | Each column has its `id`. The record with which the new shape begins has the alteration as `alter`, in every format. |
+| `progress` | `alterations` counts those since `first_seq`. Unless it is zero, `checksum` stands in place of `digest`. |
+| The client | `Change.Op.ALTER`, with `Change.alteration()`, and `Schema.Column.id`. |
+
+Whether the rows are altered, and whether the lane stays live, are two questions.
+
+| case | outcome |
+|---|---|
+| The log has `added` | Alter at once. A live lane stays live, and a copy keeps what it has covered. |
+| Any other change of the same relation with the same key: a rewrite, a volatile default, DDL in a gap or while failed | The next start alters, with NULL for any new column, and then repairs. |
+| Another key or relation, an edit of the exclusions, a lost lane column, a keyless `debezium` table | As under `"copy"`. |
+
+## Invariants
+
+1. **A lane's records, with each alteration applied where it stands, add up to its rows.** A repair and `verify` read them back by that same rule, so they check what a consumer holds.
+2. **Every value in a record fits the schema of that record.** A wider integer admits the old values. Any other new type is a `drop` of a column that stays, and the repair brings its values.
+3. **No alteration moves a row to another lane or Kafka key's partition.** Lane columns go by id, in the lane and in the catalog.
+4. **Only the source's word keeps a lane live.** Whatever is guessed, such as NULL for a new column, is followed by a repair.
+5. **A chunk that follows an alteration counts only if its token saw the DDL.** The DDL holds an exclusive lock, so such a read has seen every earlier change to the table. No window or staged row is ever converted.
+6. **The checksum sums each image as it was written.** With the count of alterations, it proves that a reading of the topic and of `schemas` was whole.
+7. **An excluded column is in no shape,** so its name, value and default are in no alteration.
+
+## Turned down
+
+- **`initial` as a part of each column.** `VACUUM FULL` erases the value, so equal tables would have unequal shapes, and readers compare shapes. It is needed once, so it travels with the DDL.
+- **Reading back by id.** A table that is swapped in goes on in the same records with other ids, and earlier releases wrote none.
+- **A list of past shapes in each lane.** It would grow in every checkpoint and report, and `schemas` has it already.
+- **A second sum beside the digest.** A digest travels in tombstones, debts, frozen repairs and reports. A count inside it reaches them all.
