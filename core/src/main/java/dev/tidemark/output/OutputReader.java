@@ -3,7 +3,7 @@ package dev.tidemark.output;
 import java.util.function.Consumer;
 
 /** The committed output, read back. Safe to share between threads. A passing failure throws. */
-public interface OutputReader {
+public interface OutputReader extends SchemasReader {
   /**
    * Hands over the lane's records in order, from {@code firstSeq} up to both {@code lastSeq} and
    * {@code lastPos}, decoded with the lane's capture. It stops early at a hole, at damage, and at

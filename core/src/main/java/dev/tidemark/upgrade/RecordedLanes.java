@@ -59,7 +59,8 @@ final class RecordedLanes implements Step {
         record.set(
             "admission",
             Trees.of(
-                new TableRecord.Admission(capture.shape().relation(), null, List.of(), bareKeys)));
+                new TableRecord.Admission(
+                    capture.shape().relation(), null, List.of(), bareKeys, null)));
       }
     }
     warnOfMisfits(

@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.failure.Retryable;
 import dev.tidemark.follow.catalog.TableRecords;
 import dev.tidemark.follow.journal.Catalog;
@@ -45,6 +46,7 @@ final class Broker {
     final Map<Placement.Slot, LaneProgress> lanes = new TreeMap<>();
 
     final Map<Destination, OutputPartition> output = new TreeMap<>();
+    final List<Slice> schemas = new ArrayList<>();
     final Tears tears = new Tears();
     ShardProgress report;
     List<TableName> pausedTables = List.of();

@@ -187,6 +187,11 @@ record SimulatedPipeline(Broker broker, Host host)
     return seq;
   }
 
+  @Override
+  public void readSchemas(Placement table, int lane, Consumer<Slice> visitor) {
+    broker.call(host, () -> List.copyOf(topics(table.shards().get(lane)).schemas)).forEach(visitor);
+  }
+
   /** The simulated records are not encoded, so only a lane that has none can be scanned. */
   @Override
   public void scan(Lane lane, Consumer<TopicReader.Stored> sink) {

@@ -56,6 +56,11 @@ record SimulatedTopics(SimulatedPipeline pipeline) implements OutputReader {
   }
 
   @Override
+  public void readSchemas(Placement table, int lane, Consumer<Slice> visitor) {
+    pipeline.readSchemas(table, lane, visitor);
+  }
+
+  @Override
   public boolean hasExpired(Lane lane) {
     return pipeline
             .broker()

@@ -47,6 +47,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.SchemaJson;
+import dev.tidemark.output.SchemasReader;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.recovery.Remains;
 import dev.tidemark.source.SourceAdmin.Problem;
@@ -358,6 +359,10 @@ public final class Pipeline implements Remains, AutoCloseable {
 
   public RunStore runs() {
     return runs;
+  }
+
+  public SchemasReader schemasReader() {
+    return topicReader;
   }
 
   public TopicReader topicReader() {

@@ -7,6 +7,7 @@ import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.output.encoding.CompactedReplay;
+import dev.tidemark.output.encoding.FormerShapes;
 import dev.tidemark.output.encoding.LatestByKey;
 import dev.tidemark.status.Units;
 import java.util.ArrayList;
@@ -33,7 +34,6 @@ final class CompactedAudit implements AutoCloseable {
   /** Stands for a record from before a fresh copy. No row with a key is empty. */
   private static final Slice LEFT_BEHIND = Slice.utf8("");
 
-  private final Capture capture;
   private final LatestByKey rows;
   private final UnaryOperator<Slice> keys;
   private final List<Lane> lanes = new ArrayList<>();
@@ -44,7 +44,7 @@ final class CompactedAudit implements AutoCloseable {
 
   CompactedAudit(Capture capture, LatestByKey rows, boolean expires) {
     this.expires = expires;
-    this.capture = capture;
+
     this.rows = rows;
     keys = new DebeziumCodec(capture).keys();
   }
@@ -58,9 +58,9 @@ final class CompactedAudit implements AutoCloseable {
     private long seq;
     private int holes;
 
-    Lane(LaneProgress start, Predicate<OutputRow> seen) {
+    Lane(FormerShapes shapes, LaneProgress start, Predicate<OutputRow> seen) {
       this.seen = seen;
-      replay = new CompactedReplay(capture, start.firstSeq(), this::put);
+      replay = new CompactedReplay(shapes, start.firstSeq(), this::put);
       firstSeq = start.firstSeq();
       startSeq = start.seq();
       seq = startSeq;

@@ -1,11 +1,13 @@
 package dev.tidemark.verify;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.row.Digest;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.encoding.FormerShapes;
 import dev.tidemark.output.encoding.LaneReplay;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,21 +20,26 @@ final class LaneAudit {
   private final LaneReplay replay;
   private final CompactedAudit.@Nullable Lane byKey;
   private final @Nullable RemainingRecords remaining;
+  private final boolean changesImages;
+  private Digest atStart = Digest.EMPTY;
   private @Nullable Token token;
 
   /** With {@code byDigest}, only the records after {@code start} are added up. */
   LaneAudit(
-      Capture capture,
+      FormerShapes shapes,
       LaneProgress start,
       TableDifference balance,
       boolean byDigest,
       @Nullable CompactedAudit compacted) {
     this.start = start;
+    changesImages = shapes.changesImages();
     sum = balance.new Part();
-    replay = new LaneReplay(capture, byDigest ? start.seq() + 1 : start.firstSeq(), this::add);
-    byKey = compacted == null ? null : compacted.new Lane(start, this::isSeen);
+    replay = new LaneReplay(shapes, byDigest ? start.seq() + 1 : start.firstSeq(), this::add);
+    byKey = compacted == null ? null : compacted.new Lane(shapes, start, this::isSeen);
     remaining =
-        byDigest && !capture.isCompacted() ? new RemainingRecords(capture, start.firstSeq()) : null;
+        byDigest && !shapes.present().isCompacted()
+            ? new RemainingRecords(shapes, start.firstSeq())
+            : null;
     if (byDigest) {
       balance.add(start.digest());
     }
@@ -40,6 +47,16 @@ final class LaneAudit {
 
   LaneProgress start() {
     return start;
+  }
+
+  /** Whether an alteration has parted the lane's checksum from the digest of its rows. */
+  boolean hasCarry() {
+    return changesImages;
+  }
+
+  /** What the digest of its rows is above its checksum, once all its records have been added up. */
+  Digest carry() {
+    return changesImages ? atStart.minus(start.digest()) : Digest.EMPTY;
   }
 
   LaneReplay replay() {
@@ -104,12 +121,15 @@ final class LaneAudit {
       replay.flaw("seq " + outputRow.seq() + " is a truncate that progress does not know of");
     }
     if (isSeen(outputRow)) {
-      if (outputRow.before() != null) {
-        sum.add(outputRow.before(), -outputRow.count());
-      }
-      if (outputRow.after() != null) {
-        sum.add(outputRow.after(), outputRow.count());
-      }
+      add(outputRow.seq(), outputRow.before(), -outputRow.count());
+      add(outputRow.seq(), outputRow.after(), outputRow.count());
+    }
+  }
+
+  private void add(long seq, @Nullable Slice image, long count) {
+    if (image != null) {
+      sum.add(image, count);
+      atStart = changesImages && seq <= start.seq() ? atStart.plus(image, count) : atStart;
     }
   }
 }

@@ -8,11 +8,10 @@ import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.debezium.DebeziumCodec;
-import dev.tidemark.output.encoding.Codecs;
+import dev.tidemark.output.encoding.FormerShapes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -27,10 +26,10 @@ final class RemainingRecords {
   /** It stands for as long as the record at {@code offset} does. */
   private record Flaw(long offset, String text) {}
 
-  private final Capture capture;
+  private final FormerShapes shapes;
   private final Slice table;
   private final long firstSeq;
-  private final Consumer<Slice> decoder;
+  private final FormerShapes.Decoder decoder;
 
   /** The last few, as those are the last to expire. */
   private final Deque<Flaw> flaws = new ArrayDeque<>();
@@ -43,11 +42,11 @@ final class RemainingRecords {
   private long skippedSeq;
   private long seq;
 
-  RemainingRecords(Capture capture, long firstSeq) {
-    this.capture = capture;
+  RemainingRecords(FormerShapes shapes, long firstSeq) {
+    this.shapes = shapes;
     this.firstSeq = firstSeq;
-    table = Slice.utf8(capture.name().toString());
-    decoder = Codecs.of(capture).decoder(this::count);
+    table = Slice.utf8(shapes.present().name().toString());
+    decoder = shapes.decoder(this::count);
     seq = firstSeq - 1;
   }
 
@@ -82,11 +81,12 @@ final class RemainingRecords {
 
   private void decode(Slice value, long lastSeq) {
     try {
-      decoder.accept(value);
+      decoder.accept(lastSeq, value);
       // The first half of a change of key gives no row.
       expect(lastSeq - 1);
     } catch (DamagedDataException e) {
       // The first half of a change of key may have expired.
+      Capture capture = shapes.at(lastSeq).capture();
       boolean half =
           capture.settings().format() == Format.DEBEZIUM
               && new DebeziumCodec(capture).isEnvelope(value);

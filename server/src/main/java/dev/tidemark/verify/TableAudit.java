@@ -4,9 +4,12 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Carry;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.encoding.FormerShapes;
 import dev.tidemark.source.RowSink;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
@@ -30,6 +33,7 @@ final class TableAudit implements AutoCloseable {
   TableAudit(
       Capture capture,
       List<LaneProgress> start,
+      List<FormerShapes> shapes,
       TableDifference balance,
       boolean byDigest,
       @Nullable CompactedAudit compacted) {
@@ -38,7 +42,7 @@ final class TableAudit implements AutoCloseable {
     this.compacted = compacted;
     lanes =
         start.stream()
-            .map(lane -> new LaneAudit(capture, lane, balance, byDigest, compacted))
+            .map(lane -> new LaneAudit(shapes.get(lane.lane()), lane, balance, byDigest, compacted))
             .toList();
   }
 
@@ -48,6 +52,25 @@ final class TableAudit implements AutoCloseable {
 
   List<LaneAudit> lanes() {
     return lanes;
+  }
+
+  /** As {@link LaneAudit#hasCarry}, for any lane. */
+  boolean hasCarry() {
+    return lanes.stream().anyMatch(LaneAudit::hasCarry);
+  }
+
+  /** What a carry that is found in this round holds for. */
+  List<Carry.Basis> basis() {
+    return lanes.stream()
+        .map(LaneAudit::start)
+        .map(lane -> new Carry.Basis(lane.firstSeq(), lane.digest().alterations()))
+        .toList();
+  }
+
+  /** Empty for a compacted topic, which is not added up. */
+  Optional<Carry> provedCarry() {
+    Digest sum = lanes.stream().map(LaneAudit::carry).reduce(Digest.EMPTY, Digest::plus);
+    return compacted == null ? Optional.of(new Carry(basis(), sum, 0)) : Optional.empty();
   }
 
   TableDifference balance() {

@@ -70,7 +70,11 @@ final class TableDifference implements AutoCloseable {
 
   /** Only for a balance with one bucket, as a sum cannot be shared out. */
   synchronized void add(Digest output) {
-    buckets[0] = buckets[0].plus(output);
+    buckets[0] = buckets[0].plus(output.minus(Digest.EMPTY));
+  }
+
+  synchronized Digest sum() {
+    return Arrays.stream(buckets).reduce(Digest.EMPTY, Digest::plus);
   }
 
   synchronized Set<Integer> unequalBuckets() {

@@ -8,10 +8,13 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Carry;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.encoding.FormerShapes;
 import dev.tidemark.output.encoding.LatestByKey;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
@@ -31,6 +34,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies tables in rounds, until each has a finding. */
@@ -74,12 +78,16 @@ public final class Verifier {
     /** Whether the digest in progress stands in for records that have expired. */
     boolean byDigest;
 
+    /** What that digest lacks since the table was altered; null unless it is on record. */
+    @Nullable Carry carry;
+
     Open(Placement placement) {
       this.placement = placement;
     }
   }
 
   private final Access access;
+  private final Carries carries;
   private final Duration timeout;
   private final long budgetBytes;
   private final Map<TableName, Open> open = new LinkedHashMap<>();
@@ -88,6 +96,7 @@ public final class Verifier {
   /** {@code timeout} bounds each wait: for tables to go live, and for the output to catch up. */
   public Verifier(Access access, Duration timeout, long budgetBytes) {
     this.access = access;
+    carries = new Carries(access);
     this.timeout = timeout;
     this.budgetBytes = budgetBytes;
   }
@@ -178,8 +187,7 @@ public final class Verifier {
       for (Open table : batch) {
         table.rounds++;
         audit(table, descriptions.get(table.placement.table()), budgetBytes / batch.size())
-            .ifPresentOrElse(
-                audits::add, () -> retry(table, "the source does not have it as it was captured"));
+            .ifPresent(audits::add);
       }
       if (audits.isEmpty()) {
         // The next round must see what the nodes have made of the change.
@@ -232,6 +240,7 @@ public final class Verifier {
         || lanes.stream()
             .anyMatch(
                 lane -> lane.relation() != shape.relation() || lane.layout() != shape.layout())) {
+      retry(table, "the source does not have it as it was captured");
       return Optional.empty();
     }
     if (table.buckets == 0) {
@@ -240,6 +249,14 @@ public final class Verifier {
     }
     Capture capture =
         new Capture(shape, table.placement, requireNonNull(lanes.getFirst().settings()), List.of());
+    List<FormerShapes> shapes =
+        lanes.stream().flatMap(lane -> formerShapes(capture, lane).stream()).toList();
+    if (shapes.size() < lanes.size()) {
+      retry(
+          table, "the schemas topic lacks some of its changes of columns; run tidemark resnapshot");
+      return Optional.empty();
+    }
+
     Set<Integer> kept = table.byDigest ? Set.of() : Set.copyOf(table.suspects);
     TableDifference balance =
         new TableDifference(shape, table.buckets, kept, shareBytes, access.spillDirectory());
@@ -250,7 +267,20 @@ public final class Verifier {
                 new LatestByKey(shareBytes / 2, access.spillDirectory()),
                 access.expires().test(table.placement))
             : null;
-    return Optional.of(new TableAudit(capture, lanes, balance, table.byDigest, compacted));
+    TableAudit audit = new TableAudit(capture, lanes, shapes, balance, table.byDigest, compacted);
+    table.carry = table.byDigest && audit.hasCarry() ? carries.of(audit).orElse(null) : null;
+    if (table.carry != null) {
+      balance.add(table.carry.digest());
+    }
+    return Optional.of(audit);
+  }
+
+  private Optional<FormerShapes> formerShapes(Capture capture, LaneProgress lane) {
+    return FormerShapes.read(
+        access.control().pipeline().schemasReader(),
+        new Lane(capture, lane.lane()),
+        lane.firstSeq(),
+        lane.digest().alterations());
   }
 
   private void judge(TableAudit audit, long barrier, boolean waitedInFull) {
@@ -264,7 +294,12 @@ public final class Verifier {
       table.buckets = 1;
       table.suspects.clear();
     } else if (audit.isExact()) {
-      conclude(new Finding.Exact(name, audit.sourceRows(), table.byDigest, audit.notes()));
+      if (!table.byDigest && audit.hasCarry() && access.expires().test(table.placement)) {
+        audit.provedCarry().ifPresent(carry -> carries.store(audit, carry));
+      }
+      concludeExact(audit, table, Carries.note(table.carry));
+    } else if (table.byDigest && table.carry == null && Carries.mayTrust(audit, barrier)) {
+      concludeExact(audit, table, Optional.of(carries.trust(audit)));
     } else if (unequal.isEmpty()
         || (audit.sawAllBelow(barrier)
             && (table.suspects.containsAll(unequal) || table.rounds >= MAX_ROUNDS))) {
@@ -283,6 +318,11 @@ public final class Verifier {
     } else {
       table.suspects.addAll(unequal);
     }
+  }
+
+  private void concludeExact(TableAudit audit, Open table, Optional<String> note) {
+    List<String> notes = Stream.concat(audit.notes().stream(), note.stream()).toList();
+    conclude(new Finding.Exact(table.placement.table(), audit.sourceRows(), table.byDigest, notes));
   }
 
   private void retry(Open table, String reason) {

@@ -7,6 +7,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Samples;
 import dev.tidemark.output.TopicReader.Stored;
+import dev.tidemark.output.encoding.FormerShapes;
 import dev.tidemark.output.encoding.LatestByKey;
 import java.nio.file.Path;
 import java.util.Set;
@@ -26,7 +27,8 @@ class CompactedAuditTest {
             new TableDifference(capture.shape(), 1, Set.of(), 1 << 20, spills)) {
       CompactedAudit audit = new CompactedAudit(capture, rows, false);
       // This lane's copy begins at seq 1.
-      CompactedAudit.Lane lane = audit.new Lane(Samples.live(capture, 1), _ -> true);
+      CompactedAudit.Lane lane =
+          audit.new Lane(FormerShapes.none(capture), Samples.live(capture, 1), _ -> true);
       lane.accept(new Stored(0, table, 0, 1, value, Slice.utf8("stands")));
       lane.accept(new Stored(1, table, 0, 1, value, Slice.utf8("removed")));
       lane.accept(new Stored(2, table, 0, 1, null, Slice.utf8("removed")));

@@ -11,6 +11,7 @@ import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
 import dev.tidemark.output.TopicReader.Stored;
+import dev.tidemark.output.encoding.FormerShapes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -33,7 +34,7 @@ class RemainingRecordsTest {
 
   @Test
   void recordsMayExpireAheadOfTheReading() {
-    RemainingRecords records = new RemainingRecords(capture(Format.JSON), 1);
+    RemainingRecords records = new RemainingRecords(FormerShapes.none(capture(Format.JSON)), 1);
     inserts(Format.JSON, 3, 4, 8, 9).forEach(records::accept);
     assertThat(records.finish(9, () -> 2)).isEmpty();
   }
@@ -80,7 +81,7 @@ class RemainingRecordsTest {
   }
 
   private static List<String> flaws(Format format, long firstSeq, long lastSeq, List<Stored> kept) {
-    RemainingRecords records = new RemainingRecords(capture(format), firstSeq);
+    RemainingRecords records = new RemainingRecords(FormerShapes.none(capture(format)), firstSeq);
     kept.forEach(records::accept);
     return records.finish(lastSeq, () -> kept.getFirst().offset());
   }

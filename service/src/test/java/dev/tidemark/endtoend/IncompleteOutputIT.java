@@ -2,11 +2,11 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.control.Control;
 import dev.tidemark.control.LiveWait;
 import dev.tidemark.control.Remedy;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;

@@ -29,8 +29,12 @@ record Generation(int epoch, long pos, boolean retracting) {
     Digest digest = Digest.EMPTY;
     for (LaneProgress lane : lanes) {
       if (lane.frozen() != null) {
+        int alterations = lane.frozen().digest().alterations();
+        Repair.Altered altered =
+            alterations == 0 ? null : new Repair.Altered(lane.firstSeq(), alterations);
         records.add(
-            new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
+            new Repair.Records(
+                lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true, altered));
         digest = digest.plus(lane.frozen().digest());
       } else if (!lane.state().hasCopy()) {
         // A lane has a generation in every state, but only a copy can have nothing to subtract.

@@ -8,10 +8,14 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.encoding.FormerShapes;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Takes records that were emitted earlier away from a multiset. */
@@ -29,6 +33,7 @@ final class OutputSubtractor {
   private final Deque<Repair.Records> left;
   private final Repair.@Nullable Abandoned abandoned;
   private final boolean byKey;
+  private final Map<Integer, FormerShapes> shapesByLane = new HashMap<>();
   private Digest digest = Digest.EMPTY;
   private long bytesSinceBeat;
   private OptionalLong retryMillis = OptionalLong.empty();
@@ -65,19 +70,36 @@ final class OutputSubtractor {
     }
     Repair.Records next = left.removeFirst();
     Lane lane = new Lane(context.capture(), next.lane());
-    if (byKey) {
-      subtractLatest(lane, next);
+    FormerShapes shapes = shapes(lane, next.altered());
+    if (shapes == null) {
+      missing = retryMillis.isPresent();
+      retryMillis = OptionalLong.of(nowMillis + PATIENCE_MILLIS);
+      left.addFirst(next);
       return TaskRunner.Step.BUSY;
     }
+    if (byKey) {
+      subtractLatest(lane, next, shapes);
+      return TaskRunner.Step.BUSY;
+    }
+
+    FormerShapes.Stretch stretch = shapes.at(next.firstSeq());
+    long lastSeq = Math.min(next.lastSeq(), stretch.lastSeq());
     long reached =
         context
             .ports()
             .emitted()
-            .read(lane, next.firstSeq(), next.lastSeq(), Long.MAX_VALUE, this::subtract);
-    if (reached < next.lastSeq()) {
+            .read(
+                new Lane(stretch.capture(), next.lane()),
+                next.firstSeq(),
+                lastSeq,
+                Long.MAX_VALUE,
+                row -> subtract(row, stretch.toPresent()));
+    if (reached < lastSeq) {
       missing = retryMillis.isPresent() && reached < next.firstSeq();
       retryMillis = OptionalLong.of(nowMillis + PATIENCE_MILLIS);
-      left.addFirst(new Repair.Records(next.lane(), reached + 1, next.lastSeq(), next.last()));
+      left.addFirst(next.from(reached + 1));
+    } else if (lastSeq < next.lastSeq()) {
+      left.addFirst(next.from(lastSeq + 1));
     } else if (next.last() && context.capture().settings().format().hasTruncate()) {
       // Consumers have applied whatever else was put there, and only a truncate undoes that.
       missing = !context.ports().emitted().endsAt(lane, next.lastSeq(), context.generation());
@@ -90,16 +112,38 @@ final class OutputSubtractor {
     return missing ? null : digest;
   }
 
-  private void subtract(OutputRow outputRow) {
-    subtract(outputRow.before(), -outputRow.count(), false);
-    subtract(outputRow.after(), outputRow.count(), false);
+  /** Null if the schemas topic lacks an alteration. */
+  private @Nullable FormerShapes shapes(Lane lane, Repair.@Nullable Altered altered) {
+    if (altered == null) {
+      return FormerShapes.none(lane.capture());
+    }
+    return shapesByLane.computeIfAbsent(
+        lane.index(),
+        _ ->
+            FormerShapes.read(
+                    context.ports().emitted(), lane, altered.firstSeq(), altered.alterations())
+                .orElse(null));
+  }
+
+  private void subtract(OutputRow outputRow, UnaryOperator<Slice> toPresent) {
+    subtract(outputRow.before(), -outputRow.count(), toPresent);
+    subtract(outputRow.after(), outputRow.count(), toPresent);
+  }
+
+  /** The digest has the image as it was written. */
+  private void subtract(@Nullable Slice image, long count, UnaryOperator<Slice> toPresent) {
+    if (image != null) {
+      multiset.add(toPresent.apply(image), -count);
+      count(image, count);
+    }
   }
 
   /** Holes are usual here, so only the digest can show that a row is missing. */
-  private void subtractLatest(Lane lane, Repair.Records wanted) {
+  private void subtractLatest(Lane lane, Repair.Records wanted, FormerShapes shapes) {
+    digest = shapes.changesImages() ? digest.altered() : digest;
     OutputReader emitted = context.ports().emitted();
     try (OwnedRows rows =
-        new OwnedRows(lane.capture(), context.limits(), wanted, abandoned, this::subtract)) {
+        new OwnedRows(shapes, context.limits(), wanted, abandoned, this::subtractOwned)) {
       emitted.scan(
           lane,
           record -> {
@@ -119,13 +163,15 @@ final class OutputSubtractor {
     }
   }
 
-  private void subtract(@Nullable Slice image, long count, boolean stays) {
-    if (image != null) {
-      if (!stays) {
-        multiset.add(image, -count);
-      }
-      digest = digest.plus(image, count);
-      beat(image);
+  private void subtractOwned(Slice image, long count, boolean stays) {
+    if (!stays) {
+      multiset.add(image, -count);
     }
+    count(image, count);
+  }
+
+  private void count(Slice image, long count) {
+    digest = digest.plus(image, count);
+    beat(image);
   }
 }

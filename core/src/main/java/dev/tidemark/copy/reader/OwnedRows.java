@@ -11,11 +11,11 @@ import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.output.debezium.StoredKey;
+import dev.tidemark.output.encoding.FormerShapes;
 import dev.tidemark.output.encoding.LatestByKey;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ final class OwnedRows implements AutoCloseable {
   private final Sink sink;
   private final Slice table;
   private final UnaryOperator<Slice> keys;
-  private final Consumer<Slice> decoder;
+  private final FormerShapes.Decoder decoder;
   private final LatestByKey latest;
 
   /** The hashes of its keys, which keep most of the siblings' records out of the sort. */
@@ -50,7 +50,7 @@ final class OwnedRows implements AutoCloseable {
   private boolean hasReportedSeq;
 
   OwnedRows(
-      Capture capture,
+      FormerShapes shapes,
       Limits limits,
       Repair.Records wanted,
       Repair.@Nullable Abandoned abandoned,
@@ -58,11 +58,13 @@ final class OwnedRows implements AutoCloseable {
     this.wanted = wanted;
     this.abandoned = abandoned;
     this.sink = sink;
-    this.capture = capture;
+    capture = shapes.present();
     table = Slice.utf8(capture.name().toString());
-    DebeziumCodec codec = new DebeziumCodec(capture);
-    keys = codec.keys();
-    decoder = codec.recordDecoder(row -> decoded = row);
+    keys = new DebeziumCodec(capture).keys();
+    decoder =
+        shapes.decoder(
+            (written, rows) -> new DebeziumCodec(written).recordDecoder(rows),
+            row -> decoded = row);
 
     latest = new LatestByKey(limits.budgetBytes() / 4, limits.spillDirectory());
     hashBits = Math.clamp(limits.budgetBytes(), 1, 1 << 28);
@@ -83,7 +85,10 @@ final class OwnedRows implements AutoCloseable {
     if (hasName && isWanted(record)) {
       if (key != null) {
         hashes.set(bit(slot(key)));
-        latest.put(slot(key), record.offset(), value == null ? null : rowLeft(key, value));
+        latest.put(
+            slot(key),
+            record.offset(),
+            value == null ? null : rowLeft(record.lastSeq(), key, value));
       } else if (value != null && abandoned != null) {
         count(record.lastSeq(), value, abandoned);
       }
@@ -146,8 +151,8 @@ final class OwnedRows implements AutoCloseable {
         Hashing.xxh3_64().hashBytesToLong(slot.array(), slot.offset(), slot.length()), hashBits);
   }
 
-  private @Nullable Slice rowLeft(Slice key, Slice value) {
-    OutputRow row = decode(value);
+  private @Nullable Slice rowLeft(long seq, Slice key, Slice value) {
+    OutputRow row = decode(seq, value);
     Slice image = row == null ? null : row.after();
     if (abandoned == null || (image != null && keys.apply(image).equals(key))) {
       return image;
@@ -167,7 +172,7 @@ final class OwnedRows implements AutoCloseable {
     if (neededSeq != null && (neededSeq == 0 || seq < neededSeq)) {
       return;
     }
-    OutputRow row = decode(value);
+    OutputRow row = decode(seq, value);
     if (row != null && row.op() == Op.TRUNCATE) {
       hasUnknownRows = neededSeq != null;
     } else if (row == null
@@ -182,9 +187,9 @@ final class OwnedRows implements AutoCloseable {
   }
 
   /** Null if it has other columns, or another format. */
-  private @Nullable OutputRow decode(Slice value) {
+  private @Nullable OutputRow decode(long seq, Slice value) {
     try {
-      decoder.accept(value);
+      decoder.accept(seq, value);
       return decoded;
     } catch (DamagedDataException e) {
       return null;

@@ -111,7 +111,7 @@ final class ReadJob implements Job {
     }
     Digest found = subtractor.digest();
     return found != null
-            && (requireNonNull(repair).abandoned() != null || repair.digest().equals(found))
+            && (requireNonNull(repair).abandoned() != null || repair.digest().hasSumOf(found))
         ? next(Stage.OPEN_WINDOW)
         : context.finish(new Mark.OutputLost(context.placement(), context.generation()));
   }

@@ -184,6 +184,6 @@ final class ScanJob implements Job {
       }
       sum = sum.plus(piece.emitted());
     }
-    return sum.equals(expected);
+    return expected.hasSumOf(sum);
   }
 }

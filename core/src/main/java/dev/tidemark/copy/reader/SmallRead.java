@@ -11,6 +11,7 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.RowMultiset;
@@ -73,9 +74,11 @@ final class SmallRead {
       while (step == TaskRunner.Step.BUSY) {
         step = subtractor.step(0);
       }
+      Digest found = subtractor.digest();
       if (step != TaskRunner.Step.IDLE
           || emitted.spilled()
-          || !earlier.digest().equals(subtractor.digest())) {
+          || found == null
+          || !earlier.digest().hasSumOf(found)) {
         return false;
       }
       pack(emitted);

@@ -72,6 +72,9 @@ public record Repair(
     }
   }
 
+  /** A lane's rows have undergone so many alterations since its first seq. */
+  public record Altered(long firstSeq, int alterations) {}
+
   /** For one lane's retraction. */
   public Repair of(Abandoned records) {
     List<Records> all =
@@ -84,7 +87,21 @@ public record Repair(
   /**
    * A lane's records, with both ends included. No others may follow those that are {@code last}.
    */
-  public record Records(int lane, long firstSeq, long lastSeq, boolean last) {
+  public record Records(
+      int lane,
+      long firstSeq,
+      long lastSeq,
+      boolean last,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Altered altered) {
+    /** For a lane whose rows have not been altered. */
+    public Records(int lane, long firstSeq, long lastSeq, boolean last) {
+      this(lane, firstSeq, lastSeq, last, null);
+    }
+
+    /** Those from this seq on. */
+    public Records from(long seq) {
+      return new Records(lane, seq, lastSeq, last, altered);
+    }
 
     /** One of {@code parts} runs of seq that together make up these records. */
     public Records part(int part, int parts) {
@@ -93,7 +110,8 @@ public record Repair(
           lane,
           firstSeq + count * part / parts,
           firstSeq + count * (part + 1) / parts - 1,
-          last && part == parts - 1);
+          last && part == parts - 1,
+          altered);
     }
   }
 }

@@ -39,7 +39,7 @@ public sealed interface Mark {
    * @param token taken on the same session, just before this mark was written
    * @param since what {@code Session.mark} returned for this session's previous mark, or zero. This
    *     mark's transaction id is a barrier for all commits below that position.
-   * @param fingerprints taken before the token
+   * @param fingerprints taken after the token; before it by releases before 0.8.0
    * @param absent what a roll call found after the token was taken; null if there was none. The
    *     roll calls of earlier releases miss tables, and under their other name they count as none.
    */

@@ -44,6 +44,11 @@ public record Digest(
         rows + other.rows, high + other.high, low + other.low, alterations + other.alterations);
   }
 
+  /** Of the sums alone. */
+  public Digest minus(Digest other) {
+    return new Digest(rows - other.rows, high - other.high, low - other.low);
+  }
+
   public Digest altered() {
     return new Digest(rows, high, low, alterations + 1);
   }
@@ -53,9 +58,13 @@ public record Digest(
     return rows == 0 && (alterations > 0 || equals(EMPTY));
   }
 
-  /** Whether the images that were read back are those that this has summed. */
+  /**
+   * Whether the images that were read back are those that this has summed. If they were altered
+   * before they were summed, only their number can tell.
+   */
   public boolean hasSumOf(Digest found) {
-    return rows == found.rows && high == found.high && low == found.low;
+    return rows == found.rows
+        && (found.alterations > 0 || (high == found.high && low == found.low));
   }
 
   public String hex() {

@@ -1,15 +1,13 @@
 package dev.tidemark.model.table;
 
-import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.Conversion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,26 +70,16 @@ public record Alteration(List<String> drop, Map<String, String> rename, Map<Stri
   }
 
   /** Turns an image with the columns {@code from} into one with the columns {@code to}. */
-  public UnaryOperator<Slice> conversion(List<String> from, List<String> to) {
+  public Conversion conversion(List<String> from, List<String> to) {
     List<@Nullable String> renamed = new ArrayList<>();
     from.forEach(name -> renamed.add(drop.contains(name) ? null : rename.getOrDefault(name, name)));
-    int[] sources = to.stream().mapToInt(renamed::indexOf).toArray();
-    List<@Nullable Slice> values = new ArrayList<>();
-    to.forEach(name -> values.add(add.containsKey(name) ? Slice.utf8(add.get(name)) : null));
-
-    return image -> {
-      List<@Nullable Slice> cells = Image.cells(image);
-      ByteWriter out = new ByteWriter(image.length() + sources.length);
-      int kept = 0;
-      for (int place = 0; place < sources.length; place++) {
-        int source = sources[place];
-        Slice cell =
-            source < 0 ? values.get(place) : source < cells.size() ? cells.get(source) : null;
-        out.writeSized(cell);
-        kept = cell == null ? kept : out.length();
-      }
-      return new Slice(out.array(), 0, kept);
-    };
+    return new Conversion(
+        to.stream()
+            .map(name ->
+                add.containsKey(name)
+                    ? new Conversion.Source(-1, Slice.utf8(add.get(name)))
+                    : new Conversion.Source(renamed.indexOf(name), null))
+            .toList());
   }
 
   /** Whether {@code next} is the same table, with some of its columns and then only new ones. */

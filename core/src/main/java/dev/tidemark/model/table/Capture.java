@@ -2,6 +2,7 @@ package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.row.RowHasher;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -51,6 +52,43 @@ public record Capture(
         settings,
         nextChunkColumns,
         keepsHashes ? hashes : RowHashes.choose(next, placement, List.of()));
+  }
+
+  /**
+   * With the rows {@linkplain Alteration altered} to this shape, each in the lane that it had.
+   * Empty if some would have to move. It keeps the chunk columns and the hash axis if the shape has
+   * all of theirs.
+   */
+  public Optional<Capture> altered(Shape next, Alteration alteration) {
+    List<Integer> lost = shape.ids(alteration.drop().stream().map(shape.names()::indexOf).toList());
+    boolean keepsLanes =
+        hashes == null
+            ? (!shape.key().isEmpty() || !alteration.changesImages())
+            : Collections.disjoint(hashes.lane(), lost);
+    if (!keepsLanes && placement.lanes() > 1) {
+      return Optional.empty();
+    }
+
+    RowHashes kept =
+        (hashes == null || keepsLanes) ? hashes : RowHashes.first(next, placement, settings);
+    if (hashes != null && kept != null) {
+      kept =
+          kept.withAxis(
+              Collections.disjoint(hashes.axis(), lost) ? hashes.axis() : RowHashes.axis(next));
+    }
+    List<Integer> bounds = shape.ids(chunkColumns);
+    List<Integer> places =
+        Collections.disjoint(bounds, lost)
+            ? bounds.stream().map(next::placeOf).toList()
+            : List.of();
+    return Optional.of(new Capture(next, placement, settings, places, kept));
+  }
+
+  /** Whether a row that was altered since {@code old} has its former place on the hash axis. */
+  public boolean hasAxisOf(Capture old) {
+    return (hashes == null || old.hashes == null)
+        ? !shape.key().isEmpty()
+        : hashes.axis().equals(old.hashes.axis());
   }
 
   /**

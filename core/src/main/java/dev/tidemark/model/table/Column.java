@@ -56,16 +56,17 @@ public record Column(
   /** Whether each value of {@code older} is one of this column too, with the same text. */
   boolean admits(Column older) {
     int width = INTEGERS.indexOf(older.type);
-    boolean fits =
-        unlimited(type).equals(unlimited(older.type))
-            || (width >= 0 && INTEGERS.indexOf(type) > width);
-    return fits && labels.containsAll(older.labels) && Objects.equals(delimiter, older.delimiter);
+    return (hasTypeOf(older) && labels.containsAll(older.labels))
+        || (width >= 0 && INTEGERS.indexOf(type) > width);
   }
 
   /** Whether a value appears in the output as it did under {@code older}. */
   boolean continues(Column older) {
-    return name.equals(older.name)
-        && (type.equals(older.type) || unlimited(type).equals(unlimited(older.type)))
+    return name.equals(older.name) && hasTypeOf(older);
+  }
+
+  boolean hasTypeOf(Column older) {
+    return (type.equals(older.type) || unlimited(type).equals(unlimited(older.type)))
         && Objects.equals(delimiter, older.delimiter);
   }
 

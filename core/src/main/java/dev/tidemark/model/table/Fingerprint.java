@@ -1,6 +1,8 @@
 package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +24,8 @@ import java.util.Set;
  * @param logging changes whenever the table's changes may have stayed out of the log; zero if that
  *     does not matter.
  * @param enums the labels that its {@link Shape} should list. They take no part in a comparison.
+ * @param alteredBy zero unless a merger has worked it out from an earlier one, for the DDL of this
+ *     transaction
  */
 public record Fingerprint(
     long relation,
@@ -31,7 +35,13 @@ public record Fingerprint(
     List<Long> facts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Label> labels,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long logging,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Enumeration> enums) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Enumeration> enums,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long alteredBy) {
+
+  /** Stands for a column that announced DDL has added or renamed. */
+  private static final Field ANY_FIELD = new Field(-1, 0, false, 0);
+
   public Fingerprint {
     fields = new PackedFields(fields);
     labels = Objects.requireNonNullElse(labels, List.of());
@@ -46,7 +56,7 @@ public record Fingerprint(
       List<Long> facts,
       List<Label> labels,
       long logging) {
-    this(relation, file, overflowFile, fields, facts, labels, logging, List.of());
+    this(relation, file, overflowFile, fields, facts, labels, logging, List.of(), 0);
   }
 
   /** An enum's labels in their order, and the names of the columns of that type. */
@@ -78,6 +88,7 @@ public record Fingerprint(
 
     private boolean readsAs(Field older) {
       return identity == older.identity
+          || older.equals(ANY_FIELD)
           || (unlimited != 0 && (unlimited == older.unlimited || older.identity == 0));
     }
   }
@@ -115,15 +126,33 @@ public record Fingerprint(
         kept.set(index, new Field(0, field.version, field.filled, 0));
       }
     }
-    return new Fingerprint(relation, file, overflowFile, kept, facts, labels, logging);
+    return new Fingerprint(
+        relation, file, overflowFile, kept, facts, labels, logging, List.of(), alteredBy);
+  }
+
+  /** After the log has announced that this transaction only added, dropped and renamed columns. */
+  public Fingerprint altered(Shape old, Shape next, long txid) {
+    List<Field> kept = new ArrayList<>();
+    for (Column column : next.columns()) {
+      int place = old.placeOf(column.id());
+      boolean isKnown =
+          place >= 0
+              && place < fields.size()
+              && old.columns().get(place).name().equals(column.name());
+      kept.add(isKnown ? fields.get(place) : ANY_FIELD);
+    }
+    return new Fingerprint(
+        relation, file, overflowFile, kept, facts, labels, logging, List.of(), txid);
   }
 
   /** Whether rows that no logged change has touched are sure to read as they did then. */
   public boolean continues(Fingerprint older) {
+    // A dropped column takes the facts of its type with it. Any other change brings a new one.
     if (relation != older.relation
         || (older.logging != 0 && logging != older.logging)
         || fields.size() < older.fields.size()
-        || !keepsFactsAndLabels(older)) {
+        || !(keepsFactsAndLabels(older)
+            || (older.alteredBy != 0 && older.keepsFactsAndLabels(this)))) {
       return false;
     }
     boolean moved = file != older.file;

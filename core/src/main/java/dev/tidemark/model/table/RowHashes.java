@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Spelling;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -49,6 +50,33 @@ public record RowHashes(
     return own != null && Set.copyOf(own.columns()).equals(Set.copyOf(key))
         ? new RowHashes(ids(shape, own.columns()), ids(shape, own.verbatim()), axis, List.of())
         : new RowHashes(axis, List.of(), axis, List.of());
+  }
+
+  /** For a table whose rows have no lanes yet. */
+  public static RowHashes first(Shape shape, Placement placement, Settings settings) {
+    return choose(shape, placement, settings.evolves() ? LaneColumns.few(shape) : List.of());
+  }
+
+  /**
+   * The same lanes under a later shape of the relation, whatever the columns' names. Empty if one
+   * of them is gone, or if they are not those of its key.
+   */
+  Optional<RowHashes> keptIn(Shape shape) {
+    boolean fits =
+        shape.key().isEmpty()
+            ? shape.ids().containsAll(lane)
+            : dealt
+                ? shape.ids(shape.key()).containsAll(lane)
+                : Set.copyOf(shape.ids(shape.key())).equals(Set.copyOf(lane));
+    return fits ? Optional.of(withAxis(axis(shape))) : Optional.empty();
+  }
+
+  RowHashes withAxis(List<Integer> other) {
+    return new RowHashes(lane, verbatim, other, spellings, dealt);
+  }
+
+  List<String> laneNames(Shape shape) {
+    return places(shape, lane).stream().map(shape.names()::get).toList();
   }
 
   static List<Integer> axis(Shape shape) {

@@ -129,6 +129,20 @@ public record Shape(
     return priorColumns != null && priorColumns > older.columns.size();
   }
 
+  /** Whether the log says that it has come of {@code older} with no other value changed. */
+  public boolean onlyAlters(Shape older) {
+    if (added == null) {
+      return false;
+    }
+    List<Integer> announced = added.stream().map(Added::id).toList();
+    return columns.stream()
+        .allMatch(now ->
+            older
+                .withId(now.id())
+                .map(was -> now.hasTypeOf(was) && now.admits(was))
+                .orElseGet(() -> announced.contains(now.id())));
+  }
+
   /** Whether its enums can have come of those of {@code older} by new labels alone. */
   public boolean hasLabelsOf(Shape older) {
     return columns.size() == older.columns.size()

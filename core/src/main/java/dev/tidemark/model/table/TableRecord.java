@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param dealing null until the table has had a key and several lanes in this debezium topic
  * @param sinkKey that of its latest start in this topic; null if it had none, or it is not known
  * @param freshBase the highest seq to which a fresh copy may have made its lanes jump; or zero
+ * @param carry the latest that verify has found
  */
 public record TableRecord(
     int version,
@@ -38,7 +40,8 @@ public record TableRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tombstone tombstone,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Dealing dealing,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey sinkKey,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshBase) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshBase,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Carry carry) {
 
   /**
    * The rows in the table's topic are of this relation, attached like this.
@@ -49,14 +52,21 @@ public record TableRecord(
    *     kept by name, as a table that is swapped in has other ids.
    * @param bareKeys whether an earlier release gave its rows Kafka keys that do not name it, which
    *     are right only under a root with a primary key
+   * @param hashes those of its latest start, if it has several lanes and follows migrations
    */
   public record Admission(
       long relation,
       @Nullable Attachment attachment,
       List<String> laneColumns,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bareKeys) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bareKeys,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes) {
     public Admission(long relation, @Nullable Attachment attachment, List<String> laneColumns) {
-      this(relation, attachment, laneColumns, false);
+      this(relation, attachment, laneColumns, false, null);
+    }
+
+    /** With the same lanes, as far as they can hold for this relation. */
+    public Admission of(long other, Attachment attached) {
+      return new Admission(other, attached, laneColumns, false, other == relation ? hashes : null);
     }
   }
 
@@ -84,7 +94,8 @@ public record TableRecord(
         null,
         null,
         null,
-        0);
+        0,
+        null);
   }
 
   /**
@@ -108,7 +119,8 @@ public record TableRecord(
               null,
               null,
               null,
-              0);
+              0,
+              null);
     }
     return record.buried(placements.getLast());
   }
@@ -168,7 +180,7 @@ public record TableRecord(
   public TableRecord withVersion(int other) {
     return new TableRecord(
         other, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        dealing, sinkKey, freshBase);
+        dealing, sinkKey, freshBase, carry);
   }
 
   public TableRecord withTopic(String topic) {
@@ -176,7 +188,7 @@ public record TableRecord(
     Tombstone dead = tombstone == null ? null : tombstone.in(other);
     return new TableRecord(
         version, other, relations, parents, first, admission, earlier, leaving, dead, dealing,
-        sinkKey, freshBase);
+        sinkKey, freshBase, carry);
   }
 
   /** Stored before the mark, so that a move is either on record by then or counts from above it. */
@@ -193,7 +205,8 @@ public record TableRecord(
         tombstone,
         dealing,
         sinkKey,
-        Math.max(freshBase, seqBase));
+        Math.max(freshBase, seqBase),
+        carry);
   }
 
   public TableRecord withRelation(long relation) {
@@ -203,13 +216,13 @@ public record TableRecord(
   public TableRecord withParents(List<TableName> latest) {
     return new TableRecord(
         version, placement, relations, latest, first, admission, earlier, leaving, tombstone,
-        dealing, sinkKey, freshBase);
+        dealing, sinkKey, freshBase, carry);
   }
 
   public TableRecord with(@Nullable Admission latest) {
     return new TableRecord(
         version, placement, relations, parents, first, latest, earlier, leaving, tombstone, dealing,
-        sinkKey, freshBase);
+        sinkKey, freshBase, carry);
   }
 
   /** Whether only this record could tell a namesake how its topic's keys are dealt out. */
@@ -220,25 +233,53 @@ public record TableRecord(
   public TableRecord withDealing(Dealing latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        latest, sinkKey, freshBase);
+        latest, sinkKey, freshBase, carry);
   }
 
   public TableRecord withSinkKey(@Nullable SinkKey latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        dealing, latest, freshBase);
+        dealing, latest, freshBase, carry);
   }
 
   /** For a start with this capture. */
   public TableRecord admitting(Capture capture) {
     Shape shape = capture.shape();
+    boolean hasLanes = placement.lanes() > 1;
+    RowHashes hashes = hasLanes && capture.settings().evolves() ? capture.hashes() : null;
     List<String> columns =
-        placement.lanes() > 1 && shape.key().isEmpty()
-            ? RowHashes.laneColumns(shape, laneColumns())
+        hasLanes && shape.key().isEmpty()
+            ? RowHashes.laneColumns(shape, hashes == null ? laneColumns() : hashes.laneNames(shape))
             : List.of();
     return withRelation(shape.relation())
-        .with(new Admission(shape.relation(), shape.attachment(), columns))
+        .with(new Admission(shape.relation(), shape.attachment(), columns, false, hashes))
         .withSinkKey(capture.sinkKey().orElse(null));
+  }
+
+  /** For a start of a table that has no {@link Dealing}. */
+  public RowHashes hashesFor(Shape shape, Settings settings) {
+    if (!settings.evolves() || placement.lanes() == 1) {
+      return RowHashes.choose(shape, placement, laneColumns());
+    }
+    boolean hasNames = admission != null && shape.names().containsAll(laneColumns());
+    return keptHashes(shape)
+        .orElseGet(() ->
+            hasNames
+                ? RowHashes.choose(shape, placement, laneColumns())
+                : RowHashes.first(shape, placement, settings));
+  }
+
+  private Optional<RowHashes> keptHashes(Shape shape) {
+    return Optional.ofNullable(admission)
+        .filter(last -> last.relation() == shape.relation())
+        .map(Admission::hashes)
+        .flatMap(hashes -> hashes.keptIn(shape));
+  }
+
+  public TableRecord withCarry(Carry latest) {
+    return new TableRecord(
+        version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
+        dealing, sinkKey, freshBase, latest);
   }
 
   /** As {@link Admission#laneColumns}; empty if none are on record. */
@@ -270,7 +311,8 @@ public record TableRecord(
         (tombstone == null ? Tombstone.of(placement, List.of()) : tombstone).and(dead),
         dealing,
         sinkKey,
-        freshBase);
+        freshBase,
+        carry);
   }
 
   /**
@@ -292,7 +334,8 @@ public record TableRecord(
         Tombstone.base(next, seqBase),
         staysInTopic ? dealing : null,
         staysInTopic ? sinkKey : null,
-        freshBase);
+        freshBase,
+        carry);
   }
 
   /** For a name that has just moved, and has left these rows in its new topic before. */
@@ -308,18 +351,18 @@ public record TableRecord(
   public TableRecord arrived() {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, null, tombstone, dealing,
-        sinkKey, freshBase);
+        sinkKey, freshBase, carry);
   }
 
   private TableRecord with(List<Long> others) {
     return new TableRecord(
         version, placement, others, parents, first, admission, earlier, leaving, tombstone, dealing,
-        sinkKey, freshBase);
+        sinkKey, freshBase, carry);
   }
 
   private TableRecord with(Tombstone dead) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, dead, dealing,
-        sinkKey, freshBase);
+        sinkKey, freshBase, carry);
   }
 }

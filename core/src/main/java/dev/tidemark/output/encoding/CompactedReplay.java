@@ -2,12 +2,10 @@ package dev.tidemark.output.encoding;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** As {@link LaneReplay} for a compacted topic, in which a hole is no flaw. */
@@ -23,15 +21,15 @@ public final class CompactedReplay {
   private final Slice table;
   private final long firstSeq;
   private final Sink sink;
-  private final Consumer<Slice> decoder;
+  private final FormerShapes.Decoder decoder;
   private final List<String> flaws = new ArrayList<>();
   private @Nullable OutputRow decoded;
 
-  public CompactedReplay(Capture capture, long firstSeq, Sink sink) {
+  public CompactedReplay(FormerShapes shapes, long firstSeq, Sink sink) {
     this.firstSeq = firstSeq;
     this.sink = sink;
-    table = Slice.utf8(capture.name().toString());
-    decoder = Codecs.of(capture).decoder(row -> decoded = row);
+    table = Slice.utf8(shapes.present().name().toString());
+    decoder = shapes.decoder(row -> decoded = row);
   }
 
   public void accept(TopicReader.Stored record) {
@@ -47,7 +45,7 @@ public final class CompactedReplay {
       try {
         decoded = null;
         if (record.value() != null) {
-          decoder.accept(record.value());
+          decoder.accept(record.lastSeq(), record.value());
         }
         sink.accept(record, key, decoded);
       } catch (DamagedDataException e) {

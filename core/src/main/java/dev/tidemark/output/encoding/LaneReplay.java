@@ -24,7 +24,7 @@ public final class LaneReplay {
   private final boolean sharesSeqs;
 
   private final Consumer<OutputRow> sink;
-  private final Consumer<Slice> decoder;
+  private final FormerShapes.Decoder decoder;
   private final List<String> flaws = new ArrayList<>();
   private boolean broken;
   private long skippedSeq;
@@ -32,12 +32,13 @@ public final class LaneReplay {
   private long offset;
 
   /** The sink gets stray rows too, as a consumer would. A row's flaw is noted before it does. */
-  public LaneReplay(Capture capture, long firstSeq, Consumer<OutputRow> sink) {
+  public LaneReplay(FormerShapes shapes, long firstSeq, Consumer<OutputRow> sink) {
+    Capture capture = shapes.present();
     this.firstSeq = firstSeq;
     this.sink = sink;
     sharesSeqs = !capture.settings().format().hasCounts();
     table = Slice.utf8(capture.name().toString());
-    decoder = Codecs.of(capture).decoder(this::emit);
+    decoder = shapes.decoder(this::emit);
     seq = firstSeq - 1;
   }
 
@@ -65,7 +66,8 @@ public final class LaneReplay {
       return; // A later record may yet show that this one is of no concern.
     }
     try {
-      Optional.ofNullable(record.value()).ifPresent(decoder);
+      Optional.ofNullable(record.value())
+          .ifPresent(value -> decoder.accept(record.lastSeq(), value));
     } catch (DamagedDataException e) {
       flaw("the record at offset " + offset + " cannot be decoded: " + e.getMessage());
       broken |= !foreign;

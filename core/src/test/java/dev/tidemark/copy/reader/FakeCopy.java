@@ -252,4 +252,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
   public List<Mark.Scanned> scans() {
     return scans;
   }
+
+  @Override
+  public void readSchemas(Placement table, int lane, Consumer<Slice> visitor) {}
 }

@@ -17,6 +17,7 @@ import dev.tidemark.output.Change;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.encoding.FormerShapes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -188,7 +189,7 @@ class OwnedRowsTest {
     Limits limits = new Limits(1 << 20, 1 << 20, spills);
     try (OwnedRows rows =
         new OwnedRows(
-            capture,
+            FormerShapes.none(capture),
             limits,
             all,
             abandoned,

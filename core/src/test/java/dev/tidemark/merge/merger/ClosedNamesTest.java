@@ -44,7 +44,18 @@ class ClosedNamesTest {
           PLAIN.shape(),
           TABLE,
           new Settings(
-              Format.DEBEZIUM, true, false, false, false, false, true, "p", false, false, false),
+              Format.DEBEZIUM,
+              true,
+              false,
+              false,
+              false,
+              false,
+              true,
+              "p",
+              false,
+              false,
+              false,
+              false),
           List.of());
   private static final long RELATION = PLAIN.shape().relation();
 

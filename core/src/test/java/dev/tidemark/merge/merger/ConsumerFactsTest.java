@@ -317,7 +317,7 @@ class ConsumerFactsTest extends MutedOutput {
 
     for (List<String> labels : List.of(List.of("out", "in"), List.of("in"))) {
       var enums = List.of(new Fingerprint.Enumeration(List.of("kind"), labels));
-      var found = new Fingerprint(RELATION, 1, 0, List.of(), List.of(), List.of(), 0, enums);
+      var found = new Fingerprint(RELATION, 1, 0, List.of(), List.of(), List.of(), 0, enums, 0);
       mark(new Mark.Heartbeat(new Token(pos, List.of()), 0, List.of(found), null));
     }
 

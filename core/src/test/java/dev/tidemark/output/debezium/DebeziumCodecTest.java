@@ -16,6 +16,7 @@ import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.encoding.FormerShapes;
 import dev.tidemark.output.encoding.LaneReplay;
 import java.util.List;
 import org.junit.jupiter.api.Assertions;
@@ -136,7 +137,8 @@ class DebeziumCodecTest {
 
     LaneReplay after =
         new LaneReplay(
-            Samples.capture(TABLE, settings, List.of(column("id", "integer")), List.of(0)),
+            FormerShapes.none(
+                Samples.capture(TABLE, settings, List.of(column("id", "integer")), List.of(0))),
             4,
             Assertions::assertNull);
     out.records.forEach(

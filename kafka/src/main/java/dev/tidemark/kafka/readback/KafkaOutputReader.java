@@ -1,11 +1,13 @@
 package dev.tidemark.kafka.readback;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.encoding.FormerShapes;
 import dev.tidemark.output.encoding.LaneReplay;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,6 +63,11 @@ public final class KafkaOutputReader implements OutputReader {
           sink.accept(record);
           return true;
         });
+  }
+
+  @Override
+  public void readSchemas(Placement table, int lane, Consumer<Slice> visitor) {
+    topics.readSchemas(table, lane, visitor);
   }
 
   @Override
@@ -164,7 +171,7 @@ public final class KafkaOutputReader implements OutputReader {
       this.lastPos = lastPos;
       this.sink = sink;
       reached = firstSeq - 1;
-      replay = new LaneReplay(lane.capture(), firstSeq, this::accept);
+      replay = new LaneReplay(FormerShapes.none(lane.capture()), firstSeq, this::accept);
     }
 
     boolean visit(TopicReader.Stored record) {

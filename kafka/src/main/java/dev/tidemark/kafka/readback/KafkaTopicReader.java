@@ -3,14 +3,19 @@ package dev.tidemark.kafka.readback;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.RecordSink;
+import dev.tidemark.output.SchemasReader;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.debezium.DebeziumCodec;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -19,7 +24,7 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Reads output topics, and picks out the headers that place each record. */
-public final class KafkaTopicReader implements TopicReader {
+public final class KafkaTopicReader implements TopicReader, SchemasReader {
   private static final String TABLE = Headers.TABLE.text();
   private static final String SEQ = Headers.SEQ.text();
   private static final String PLACEMENT = Headers.PLACEMENT.text();
@@ -40,6 +45,18 @@ public final class KafkaTopicReader implements TopicReader {
     if (topics.exists(table.topic())) {
       reads.committed(partition(table, lane), fromOffset, record -> visitor.test(stored(record)));
     }
+  }
+
+  @Override
+  public void readSchemas(Placement table, int lane, Consumer<Slice> visitor) {
+    byte[] name = Slice.utf8(table.table().toString()).toArray();
+    reads.all(
+        topics.names().partition(Topic.SCHEMAS, table.shards().get(lane)),
+        record -> {
+          if (Arrays.equals(record.key(), name) && ForeignRecords.isOwn(record)) {
+            visitor.accept(Slice.of(record.value()));
+          }
+        });
   }
 
   /** The topic's partitions from this one on that have a committed record. */

@@ -43,8 +43,9 @@ final class FingerprintScanner {
     }
     List<Fingerprint> changed = new ArrayList<>(session.fingerprints(relations));
     changed.removeIf(now -> now.equals(logged.get(now.relation())));
-    if (!changed.isEmpty()) {
-      session.mark(marks(changed));
+    List<byte[]> marks = marks(changed);
+    if (!marks.isEmpty()) {
+      session.mark(marks);
     }
   }
 
@@ -53,13 +54,17 @@ final class FingerprintScanner {
     return marks(session.fingerprints(relations));
   }
 
-  private List<byte[]> marks(List<Fingerprint> fingerprints) {
-    if (fingerprints.isEmpty()) {
+  /**
+   * They are taken again after the token, so that a merger can tell which DDL they have seen. Any
+   * that the token has missed makes the next look differ from the first.
+   */
+  private List<byte[]> marks(List<Fingerprint> first) {
+    if (first.isEmpty()) {
       return List.of();
     }
-    fingerprints.forEach(each -> logged.put(each.relation(), each));
+    first.forEach(each -> logged.put(each.relation(), each));
     Token token = session.token();
-    return fingerprints.stream()
+    return session.fingerprints(first.stream().map(Fingerprint::relation).toList()).stream()
         .gather(Gatherers.windowFixed(MARK_TABLES))
         .flatMap(some -> encode(token, some))
         .toList();

@@ -144,9 +144,7 @@ final class MarkChooser {
       return refuse(table, Dealings.objection(table.record()).orElseThrow());
     }
     RowHashes hashes =
-        dealing == null
-            ? RowHashes.choose(shape, table.placement(), table.record().laneColumns())
-            : dealing.hashes(shape);
+        dealing == null ? table.record().hashesFor(shape, settings) : dealing.hashes(shape);
     Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
     // A table that moves first gets its new lanes, so that its events go on.
     if (settings.ignoresDrops()

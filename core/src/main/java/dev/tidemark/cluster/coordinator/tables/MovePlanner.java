@@ -122,7 +122,7 @@ record MovePlanner(
         .withParents(table.parents())
         .with(
             admission != null && learns
-                ? new Admission(table.relation(), table.attachment(), admission.laneColumns())
+                ? admission.of(table.relation(), table.attachment())
                 : admission);
   }
 
@@ -157,7 +157,7 @@ record MovePlanner(
             ? admission.relation()
             : lanes.stream().mapToLong(LaneProgress::owedRelation).max().orElse(0);
     boolean gone =
-        owner != 0 && owner != table.relation()
+        (owner != 0 && owner != table.relation())
             ? Retirements.hasGone(record, existing.get(owner))
             : leftItsRoot && !destination.topic().equals(record.placement().topic());
     return gone ? Leaving.DROP : Leaving.DELETE;

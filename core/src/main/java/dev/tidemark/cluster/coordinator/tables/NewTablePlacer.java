@@ -139,7 +139,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     Settings settings = config.settings(shape.name(), table.parents(), List.of());
     return new Mark.Created(
         new Capture(
-            shape, placement, settings, List.of(), RowHashes.choose(shape, placement, List.of())),
+            shape, placement, settings, List.of(), RowHashes.first(shape, placement, settings)),
         table.past() == Arrival.Past.UNLOGGED,
         table.past() == Arrival.Past.ELSEWHERE,
         afterALoss,

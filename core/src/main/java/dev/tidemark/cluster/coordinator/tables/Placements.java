@@ -134,8 +134,7 @@ final class Placements {
           && last != null
           && last.relation() == 0
           && record.placement().tie() != null) {
-        revised.add(
-            record.with(new Admission(table.relation(), table.attachment(), last.laneColumns())));
+        revised.add(record.with(last.of(table.relation(), table.attachment())));
       }
     }
     offer(revised);

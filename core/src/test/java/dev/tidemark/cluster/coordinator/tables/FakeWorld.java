@@ -299,7 +299,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
                 List.of(),
                 List.of(),
                 0,
-                List.of(new Fingerprint.Enumeration(List.of("id"), labels.get(table.name())))))
+                List.of(new Fingerprint.Enumeration(List.of("id"), labels.get(table.name()))),
+                0))
         .toList();
   }
 

@@ -128,7 +128,7 @@ class MovePlannerTest {
   void anEarlierReleasesLeafGetsOtherKeysOnlyIfItsRootHasNone() {
     TableRecord leaf =
         started(leaf("one", 1).inFamily(List.of(1), null))
-            .with(new Admission(7, null, List.of(), true));
+            .with(new Admission(7, null, List.of(), true, null));
     Listing keyless = listing(leaf, leaf.parents(), new Attachment(100, "a", false, false));
     MovePlanner planner = planner("");
 

@@ -150,7 +150,8 @@ public record Fingerprints(Database database, Names names, SourceOptions options
         facts,
         labels,
         row.getLong("logging"),
-        enums(row, byBase));
+        enums(row, byBase),
+        0);
   }
 
   /** {@code columns} are the captured ones, by the id of the type under their domains. */
