@@ -131,6 +131,7 @@ final class Database {
   Timeline timeline = new Timeline(1, Map.of());
 
   private final NavigableMap<Long, Integer> historiesByBoot = new TreeMap<>(Map.of(0L, 0));
+  private final UndecodedCommits undecoded = new UndecodedCommits(this);
   private long nextTxid = 1000;
   private long nextId = 1;
 
@@ -157,8 +158,13 @@ final class Database {
 
   /** For plain writes and heartbeats, which take no table out of its state. */
   long logRoutine(long txid, List<Consumer<LogListener>> entries) {
+    boolean lost = undecoded.strikes(pos);
     pos += 1 + world.random.nextInt(3);
-    log.put(pos, new Commit(pos, txid, micros(), entries));
+    if (lost) {
+      quietPos = pos;
+      return pos;
+    }
+    log.put(pos, new Commit(pos, txid, micros(), undecoded.tell(entries)));
     changed.fire();
     return pos;
   }
@@ -326,6 +332,9 @@ final class Database {
   }
 
   Backup backUp() {
+    while (undecoded.isUntold()) {
+      edit(List.of());
+    }
     List<Relation> copies = relations.stream().map(Relation::copy).toList();
     return new Backup(
         copies,
@@ -347,6 +356,7 @@ final class Database {
 
   void restore(Backup backup, boolean promoted) {
     crash();
+    undecoded.forget();
     restoredMicros = micros();
     partedBoot = promoted && backup.timeline().equals(timeline) ? partedBoot : 1L + crashes;
     relations.clear();

@@ -64,7 +64,14 @@ final class Followers {
     spans.forEach((key, own) -> {
       if (key.shard() == shard && !own.isEmpty()) {
         long pos = eventsTo.getOrDefault(key, reportedPos.getOrDefault(shard, 0L));
-        own.put(Math.max(own.lastKey(), pos + 1), null);
+        // The journal may have had a later mark, which these lanes never met.
+        long lastAnswered =
+            own.entrySet().stream()
+                .filter(span -> span.getValue() != null)
+                .mapToLong(Map.Entry::getKey)
+                .max()
+                .orElse(0);
+        own.put(Math.max(lastAnswered, pos + 1), null);
       }
     });
   }

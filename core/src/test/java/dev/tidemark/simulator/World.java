@@ -58,6 +58,7 @@ final class World {
 
   static final boolean TRACE = Boolean.getBoolean("trace");
 
+  final long seed;
   final SplittableRandom random;
   final Map<String, Long> counters = new TreeMap<>();
 
@@ -76,6 +77,7 @@ final class World {
   private Throwable failure;
 
   World(long seed) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
   }
 
