@@ -8,6 +8,7 @@ import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Alteration;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Dealing;
@@ -71,6 +72,7 @@ public final class SchemaJson {
       capture.sinkKey().ifPresent(key -> json.put(QUALIFIED_KEY, key.qualified()));
     }
     describe(capture.shape(), json);
+    nameParents(capture.shape().attachment(), json);
     if (lane.earlyShape() != null) {
       describe(lane.earlyShape(), json.putObject("early"));
     }
@@ -87,6 +89,16 @@ public final class SchemaJson {
     sink.key().write(Slice.utf8(capture.name().toString()));
     sink.value().write(Slice.of(JsonMapper.shared().writeValueAsBytes(json)));
     sink.finish(seq, pos);
+  }
+
+  /** An empty list says that it is no partition. There is none if that is not known. */
+  private static void nameParents(@Nullable Attachment attachment, ObjectNode json) {
+    if (attachment != null && (attachment.root() == 0 || !attachment.parents().isEmpty())) {
+      ArrayNode parents = json.putArray("parents");
+      attachment
+          .parents()
+          .forEach(one -> parents.addObject().put("schema", one.schema()).put("name", one.table()));
+    }
   }
 
   /** A lane that an earlier release has started tells it only once DDL has changed its table. */

@@ -270,7 +270,8 @@ final class SourceChanges {
   private static void redefine(LaneState lane, Shape shape, boolean fitsEmittedRows) {
     Capture old = lane.table().capture();
     LaneOutput output = lane.output;
-    if (!shape.equals(old.shape())) {
+    boolean hasOtherParents = !shape.parents().equals(old.shape().parents());
+    if (!shape.equals(old.shape()) || hasOtherParents) {
       Capture next =
           old.with(
               shape,
@@ -281,7 +282,8 @@ final class SourceChanges {
         output.setCapture(output.capture().with(shape, next.chunkColumns()));
       }
       if (!shape.columns().equals(old.shape().columns())
-          || !shape.key().equals(old.shape().key())) {
+          || !shape.key().equals(old.shape().key())
+          || hasOtherParents) {
         output.describe(next);
       }
     }

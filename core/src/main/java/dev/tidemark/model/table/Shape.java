@@ -80,6 +80,11 @@ public record Shape(
     return attachment == null || attachment.equals(other);
   }
 
+  /** The tables that it is a partition of, the nearest first, as far as the source has said. */
+  public List<TableName> parents() {
+    return attachment == null ? List.of() : attachment.parents();
+  }
+
   public List<String> names() {
     return columns.stream().map(Column::name).toList();
   }
