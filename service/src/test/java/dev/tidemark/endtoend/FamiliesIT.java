@@ -33,6 +33,7 @@ class FamiliesIT {
             .set("tables.\"public.split*\".partitions", 2)
             .set("tables.\"public.ignored\".on_drop", "ignore")
             .set("tables.\"public.replaced\".on_drop", "ignore")
+            .set("tables.\"public.moved*\".on_drop", "ignore")
             .set("tables.\"public.old\".on_drop", "ignore")
             .set("tables.\"public.old*\".on_drop", "delete")
             .build();
@@ -41,7 +42,17 @@ class FamiliesIT {
     rig.startNodes();
     sinks.awaitLive();
     for (String root :
-        List.of("split", "heir", "late", "one", "other", "ignored", "old", "bounds", "replaced")) {
+        List.of(
+            "split",
+            "heir",
+            "late",
+            "one",
+            "other",
+            "ignored",
+            "old",
+            "bounds",
+            "replaced",
+            "moved")) {
       server.execute(
           """
           CREATE TABLE %1$s (id int PRIMARY KEY, note text) PARTITION BY LIST (id);
@@ -55,6 +66,7 @@ class FamiliesIT {
         CREATE TABLE split_rest PARTITION OF split DEFAULT; INSERT INTO split VALUES (3, 'x'), (4, 'x');
         CREATE TABLE heir_rest PARTITION OF heir DEFAULT; INSERT INTO heir VALUES (3, 'x');
         CREATE TABLE bounds_b PARTITION OF bounds FOR VALUES IN (3); INSERT INTO bounds VALUES (3, 'x');
+        CREATE TABLE moved_b PARTITION OF moved FOR VALUES IN (3); INSERT INTO moved VALUES (3, 'b');
         CREATE TABLE late_b (LIKE late INCLUDING ALL); INSERT INTO late_b VALUES (1, 'b');
         CREATE TABLE leafy (id int, note text) PARTITION BY LIST (note);
         CREATE TABLE leafy_a PARTITION OF leafy (PRIMARY KEY (id)) FOR VALUES IN ('a');
@@ -150,6 +162,18 @@ class FamiliesIT {
     assertThat(rig.run("tail", "public.replaced_a").succeeded().out().lines())
         .hasSize(2)
         .allMatch(line -> line.contains("\"note\":\"replaced\""));
+  }
+
+  @Test
+  void aRenamedRootThatIgnoresDropsMovesItsRowsOnlyWhenAskedAndKeepsThoseOfADropMeanwhile() {
+    server.execute("ALTER TABLE moved RENAME TO moved_on");
+    sinks.awaitInStatus("another name or topic", 2);
+
+    server.execute("DROP TABLE moved_a");
+    rig.run("resnapshot", "public.moved_b").succeeded();
+
+    sinks.assertHas("moved_on", "3b");
+    sinks.assertHas("moved", "1moved", "2moved");
   }
 
   @Test

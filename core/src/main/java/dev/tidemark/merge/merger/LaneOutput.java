@@ -180,11 +180,11 @@ final class LaneOutput {
     return isCounted && (rows == Rows.DROPPED || removal == Origin.DROPPED);
   }
 
-  /** Whether it counts rows of its own table, and nothing has begun to take them back. */
+  /** Whether it counts rows of its own table, and no new copy has begun to take them back. */
   boolean hasUntouchedRows() {
     return isStarted()
         && !isLeft
-        && removal == null
+        && removal != Origin.RECOPY
         && count instanceof Count.Exact
         && !emitter.save().digest().equals(Digest.EMPTY);
   }

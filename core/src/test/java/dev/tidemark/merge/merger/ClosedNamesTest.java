@@ -114,6 +114,16 @@ class ClosedNamesTest {
   }
 
   @Test
+  void aMoveWaitsThoughItsTableWasTruncatedAndSeenToGo() {
+    shard.goLiveWithARow(STOPPING);
+    shard.commit(new Entry.Truncate(1, RELATION));
+    drop();
+    move();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+  }
+
+  @Test
   void aTableWithNoRowsMovesUnasked() {
     shard.mark(shard.startOf(STOPPING));
     shard.cover();
