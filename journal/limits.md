@@ -49,25 +49,11 @@ So a gap is certain. Its length is not shown to be the least: the table stays un
 - The trigger could write all rows to the log again. That holds the application's command up for a second pass over a table of any size, and doubles its log. This is ruled out by its harm, and not by logic.
 - Under `EXPLAIN ANALYZE` no trigger fires at all, so only the first would help.
 
-**Over 32 open migrations.** From 15 on, adding a table locks its publication until the commit, and only a superuser can write the catalog instead. Any fixed number of spares can be used up, and waiting for one blocks. One for each of `max_connections` and `max_prepared_transactions` would do until those are raised, and was not built.
-That leaves a publication which the migration makes itself. A stream must name its publications when it starts, and before 18 it ends at any change from before a named one existed, which the migration or a concurrent transaction may have. So there is no fix on 15 to 17.
-Version 18 skips a missing publication. There the migration makes one, and the relay reads its transaction again, so [it is fixed on 18](bugs/over-32-migrations-cost-a-gap.md).
+**Over 32 open migrations.** [A reserve has fixed that](bugs/over-32-migrations-cost-a-gap.md), but for the time in which it is too young: after an upgrade that adds it, or after the server's settings are raised and more migrations are open than the former ones allowed.
+From 15 on, adding a table locks its publication until the commit, and only a superuser can write the catalog instead. So each open migration needs a publication, and waiting for one blocks.
+A stream must name its publications when it starts, and before 18 it ends at any change from before a named one existed. So a publication serves only once the slot has passed its making, and Tidemark cannot know of a new setting before the server has it.
 
-**A change that cannot be sent.** The server ends the stream at that change, and can resume only at a commit. A client can leave a table out only by not naming the publication that had it at the time.
-To save every other table's events, each needs a publication of its own, which a new table cannot have before 18 for the reason above. Tables that share a fixed number would still lose events.
-On 18 a publication for each table, and a second reading without the failing one, does work. We tried it on 18.6 with SQL alone, through `pg_logical_slot_peek_binary_changes`, three times each on a busy machine.
-
-| | 33 shared publications | one for each table |
-|---|---|---|
-| Other tables' rows that a second reading saves, of 3,999 | 3,878 | 3,999 |
-| The decoder's CPU for a `CREATE SCHEMA` and then one row in each of 4,000 tables | 0.043 to 0.048 s | 0.16 s |
-| The same with 20,000 tables | 0.17 to 0.23 s | 2.9 to 3.1 s |
-| Decoding 200 new tables among 4,000, if each makes its publication | 0.03 to 0.04 s | 1.0 to 1.1 s, and 8 MB of warnings in the server's log |
-| The same, if the publications were made beforehand | 0.03 s | 0.06 to 0.08 s |
-| A hash of all publications, as each mark takes one | 0.2 ms | 1.8 ms |
-
-The cost grows with the square of the number of tables, and every pipeline would pay it. Each publication that is not made beforehand also restarts the stream, which took 1.9 s beside an open transaction of 2 million rows.
-So it was not built. But at 4,000 tables the harm is too small to prove a limit, and **on 18 this stays a bug**. Putting each table in its own three of the 32 spares might save the events more cheaply when only one table fails. That was not tried.
+**A change that cannot be sent.** [Other tables now keep their events](unsendable-rows.md). That page has the argument for those that still do not: tables that are younger than the transaction, and partitions on 14.
 
 **Decoding fails because of the catalog.** Such an error can come before the output plugin is asked, so no choice of publications avoids it. The transaction can only be passed over whole, with its messages about DDL.
 Take two histories in which it is equally unreadable. In one it has moved an excluded column to a captured name, or rewritten a table, and in the other it has not. Later changes look the same in both, so to emit them would leak or be wrong in the first.
@@ -126,7 +112,6 @@ The README names their marked tests.
 | An heir's delete leaves a kept row, before its move or its repair | Yes | [The other cases are fixed.](bugs/heirs-early-delete-leaves-a-kept-row.md) |
 | Kafka loses records and their intent | Yes | [A write to the source](intents.md#what-is-left) before each transaction of output. Output would then stop when the source does. |
 | A table appears, or takes a kept one's name, in a gap | No | The triggers run in a gap too, and could record that in a table. |
-| A change that cannot be sent costs other tables | No | On 18, decode its transaction again without that table. |
 
 ## Contradictions in the manual of 0.6.0
 

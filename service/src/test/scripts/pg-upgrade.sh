@@ -28,7 +28,7 @@ url = "postgresql://postgres@127.0.0.1:$port/postgres"
 TOML
 "$tidemark" check --sql --config tidemark.toml | sql >/dev/null
 sql -c "SELECT tidemark_upgrade.publish(oid, true, true) FROM pg_class WHERE relname IN ('ours', 'shared')" >/dev/null
-[[ $(sql -c "SELECT count(*) FROM pg_publication_rel") == 3 ]]
+[[ $(sql -c "SELECT count(*) FROM pg_publication_rel") == 5 ]]
 "$old/pg_ctl" -s -w -D old stop
 
 "$new/pg_upgrade" -b "$old" -B "$new" -d old -D new -p "$port" -P "$port" -U postgres -N "$@" >/dev/null

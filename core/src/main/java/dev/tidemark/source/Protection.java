@@ -47,6 +47,11 @@ public interface Protection {
    */
   default void expireWhenIdle() {}
 
+  /**
+   * Does a little of the upkeep of Tidemark's objects in the source. Call it every second or so.
+   */
+  default void tidy(long nowNanos) {}
+
   /** Ends the connections of a node that is taken for dead. */
   void disconnect(String owner);
 

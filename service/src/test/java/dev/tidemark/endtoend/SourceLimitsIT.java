@@ -107,21 +107,25 @@ class SourceLimitsIT {
     awaitGapAndExact("u");
   }
 
+  /**
+   * No reserve stands for one that is too young or too small, just after an upgrade or a restart.
+   */
   @Test
-  void aTableThatIsMadeWhileEveryPublicationIsLockedHasAGap() throws SQLException {
+  void aTableThatIsMadeWhileEveryPublicationIsLockedAndNoneIsInReserveHasAGap()
+      throws SQLException {
     assumeTrue(server.majorVersion() >= 15);
+    server.execute(
+        "DROP PUBLICATION "
+            + server.query(
+                "SELECT string_agg(pubname, ', ') FROM pg_publication WHERE NOT pubinsert"));
     makeATableWhileEveryPublicationIsLocked();
 
     awaitGapAndExact("u");
   }
 
   @Test
-  void fromVersion18LockedPublicationsCostNoGapIfTheAdministratorMayMakeAnother()
-      throws SQLException {
-    assumeTrue(server.majorVersion() >= 18);
-    server.execute(
-        "GRANT CREATE ON DATABASE %s TO admin"
-            .formatted(server.query("SELECT current_database()")));
+  void aTableThatIsMadeWhileEverySpareIsLockedHasNoGap() throws SQLException {
+    assumeTrue(server.majorVersion() >= 15);
     makeATableWhileEveryPublicationIsLocked();
 
     awaitExact("u", lane -> lane.seq() > 0);
@@ -130,16 +134,34 @@ class SourceLimitsIT {
   }
 
   @Test
-  void aChangeThatCannotBeSentCostsItsTransactionsOtherTablesAGap() throws SQLException {
-    server.execute("ALTER SYSTEM SET max_stack_depth = '100kB'", "SELECT pg_reload_conf()");
+  void aChangeThatCannotBeSentCostsOnlyItsOwnTableAGap() throws SQLException {
+    server.execute("CREATE TABLE u (n int)");
+    awaitExact("u", _ -> true);
+    LaneProgress before = lanes("u").getFirst();
 
-    commitLostChanges(
-        begin(
-            """
-            SET max_stack_depth = '2MB';
-            INSERT INTO alerts SELECT ARRAY[string_agg('w' || n, '|')::tsquery] FROM generate_series(1, 3000) n;
-            TRUNCATE alerts; INSERT INTO t VALUES (3)
-            """));
+    commitLostChanges(beginUnsendable("INSERT INTO u VALUES (3)"));
+
+    await("alerts", this::hasGapAtLostCommit);
+    awaitExact("u", lane -> lane.seq() == before.seq() + 1);
+    assertThat(lanes("u"))
+        .allMatch(lane -> lane.gap() == null && lane.generation() == before.generation());
+  }
+
+  @Test
+  void beforeVersion18AChangeThatCannotBeSentCostsATableThatIsYoungerThanItsTransactionAGap()
+      throws SQLException {
+    assumeTrue(server.majorVersion() < 18);
+
+    commitLostChanges(beginUnsendable("CREATE TABLE u (n int); INSERT INTO u VALUES (3)"));
+
+    awaitGapAndExact("u");
+  }
+
+  @Test
+  void onVersion14AChangeThatCannotBeSentCostsPartitionsAGap() throws SQLException {
+    assumeTrue(server.majorVersion() == 14);
+
+    commitLostChanges(beginUnsendable("INSERT INTO t VALUES (3)"));
 
     awaitGapAndExact("t");
   }
@@ -195,6 +217,17 @@ class SourceLimitsIT {
     closeSessions();
   }
 
+  private Connection beginUnsendable(String rest) throws SQLException {
+    server.execute("ALTER SYSTEM SET max_stack_depth = '100kB'", "SELECT pg_reload_conf()");
+    return begin(
+        """
+        SET max_stack_depth = '2MB';
+        INSERT INTO alerts SELECT ARRAY[string_agg('w' || n, '|')::tsquery] FROM generate_series(1, 3000) n;
+        TRUNCATE alerts;
+        """
+            + rest);
+  }
+
   private void hide(String ddl) {
     assumeTrue(server.majorVersion() >= 17);
     server.execute("SET event_triggers = off", ddl, "DELETE FROM t WHERE n = 1");
@@ -221,13 +254,14 @@ class SourceLimitsIT {
   }
 
   private void awaitGapAndExact(String table) {
-    awaitExact(
-        table,
-        lane ->
-            lane.gap() != null
-                && lane.gap()
-                    .stretches()
-                    .anyMatch(gap -> gap.from() < afterLostCommit && gap.to() > beforeLostCommit));
+    awaitExact(table, this::hasGapAtLostCommit);
+  }
+
+  private boolean hasGapAtLostCommit(LaneProgress lane) {
+    return lane.gap() != null
+        && lane.gap()
+            .stretches()
+            .anyMatch(gap -> gap.from() < afterLostCommit && gap.to() > beforeLostCommit);
   }
 
   /** The table is either {@code t}, or a third beside it and {@code alerts}. */

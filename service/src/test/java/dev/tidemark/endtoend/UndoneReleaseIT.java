@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** A failover or a restore can put an excluded table back into the publication. */
 class UndoneReleaseIT {
   private static final String PUBLICATION =
-      "SELECT quote_ident(pubname) FROM pg_publication_tables WHERE tablename = 'vault'";
+      "SELECT quote_ident(pubname) FROM pg_publication_tables WHERE tablename = 'vault' ORDER BY pubname DESC";
 
   @AutoClose private final Secrets secrets = new Secrets(1);
 

@@ -64,6 +64,7 @@ public final class Heartbeats {
     strain.addCommit((nanoClock.getAsLong() - startNanos) / 1000);
     if (nowMillis >= nextHeadroomMillis) {
       nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
+      session.protection().tidy(startNanos);
       coordinatorState.setPlaces(session.protection().places());
       OptionalLong headroom = session.protection().headroomBytes();
       coordinatorState.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);

@@ -351,8 +351,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private void mark(Mark mark) {
     switch (mark) {
       case Mark.Heartbeat heartbeat -> heartbeat(heartbeat);
-      case Mark.Unsent(long above) ->
-          lanes.all().forEach(lane -> apply(lane, _ -> SourceChanges.unsent(lane, above)));
+      case Mark.Unsent unsent ->
+          lanes.all().forEach(lane -> apply(lane, _ -> SourceChanges.unsent(lane, unsent)));
       case Mark.Undecoded lost -> undecoded(lost);
       case Mark.PauseAll pause -> {
         shard.paused = pause.paused();

@@ -48,9 +48,9 @@ final class SourceChanges {
   }
 
   /** It still knows its table, so later changes are events while it awaits its repair. */
-  static void unsent(LaneState lane, long above) {
-    if (lane.events().following()) {
-      lane.announceGap(above, lane.shard.pos());
+  static void unsent(LaneState lane, Mark.Unsent unsent) {
+    if (lane.events().following() && unsent.concerns(lane.table().capture().shape().relation())) {
+      lane.announceGap(unsent.above(), lane.shard.pos());
       lane.freeze();
     }
   }

@@ -20,6 +20,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +60,20 @@ public sealed interface Mark {
 
   /**
    * The source could not send the rows and truncates of a transaction above this position, and up
-   * to here. They may be of any table. All DDL is there. A tail puts this in their place.
+   * to here. All DDL is there. A tail puts this in their place.
+   *
+   * @param except the relations that lack nothing, in rising order
    */
-  record Unsent(long above) implements Mark {}
+  record Unsent(
+      long above,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Long> except)
+      implements Mark {
+
+    public boolean concerns(long relation) {
+      return Collections.binarySearch(except, relation) < 0;
+    }
+  }
 
   /**
    * The source has passed over whole transactions above this position, with their DDL. Later

@@ -220,13 +220,22 @@ class MergerTest {
   @Test
   void rowsThatTheSourceCouldNotSendCostARepairAndNoLaterEvent() {
     long above = txid;
-    mark(new Mark.Unsent(above));
+    mark(new Mark.Unsent(above, List.of(RELATION + 1)));
     change(null, row(1, 0));
 
     LaneProgress lane = merger.report(txid, true).lanes().getFirst();
     assertThat(lane.state()).isEqualTo(TableState.PENDING);
     assertThat(lane.gap()).isEqualTo(new LaneProgress.Gap(above, above + 1));
     assertThat(mirror.early).isOne();
+  }
+
+  @Test
+  void anotherTablesRowsThatTheSourceCouldNotSendCostNothing() {
+    mark(new Mark.Unsent(txid, List.of(RELATION - 1, RELATION)));
+
+    LaneProgress lane = merger.report(txid, true).lanes().getFirst();
+    assertThat(lane.state()).isEqualTo(TableState.COPYING);
+    assertThat(lane.gap()).isNull();
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.tidemark.source.postgres.connection.LoadSampler;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
+import dev.tidemark.source.postgres.setup.SingleUpkeep;
 import dev.tidemark.source.postgres.standby.StandbyReads;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -22,6 +23,7 @@ final class PostgresProtection implements Protection {
   private final FailoverMonitor failover;
   private final LoadSampler load;
   private final Backends backends;
+  private final SingleUpkeep singles;
 
   PostgresProtection(
       Database database,
@@ -37,6 +39,7 @@ final class PostgresProtection implements Protection {
     this.failover = failover;
     load = new LoadSampler(database, names);
     backends = new Backends(database, names, maxConnections);
+    singles = new SingleUpkeep(database, names);
   }
 
   @Override
@@ -83,6 +86,11 @@ final class PostgresProtection implements Protection {
   @Override
   public void expireWhenIdle() {
     database.expireWhenIdle();
+  }
+
+  @Override
+  public void tidy(long nowNanos) {
+    singles.step(nowNanos);
   }
 
   @Override

@@ -19,7 +19,7 @@ class AdministratorsRightsIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
   private static final String PUBLISHED =
-      "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables";
+      "SELECT string_agg(DISTINCT tablename, ' ' ORDER BY tablename) FROM pg_publication_tables";
 
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
   private final Administrator administrator = new Administrator(database);

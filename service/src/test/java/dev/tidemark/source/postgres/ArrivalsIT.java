@@ -335,7 +335,7 @@ class ArrivalsIT {
 
     assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
     assertThat(arrivals(149)).isEqualTo("t149 NONE, last ELSEWHERE");
-    assertThat(database.query(writers)).isEqualTo("101");
+    assertThat(database.query(writers)).isEqualTo("201");
   }
 
   /** The advisory lock stands for the one that another session holds as it extends a catalog. */
@@ -392,7 +392,8 @@ class ArrivalsIT {
 
     run("GRANT SELECT ON ALL TABLES IN SCHEMA public TO @");
 
-    assertThat(database.query("SELECT count(*) FROM pg_publication_tables")).isEqualTo("300");
+    assertThat(database.query("SELECT count(DISTINCT tablename) FROM pg_publication_tables"))
+        .isEqualTo("300");
   }
 
   @Test
@@ -492,7 +493,7 @@ class ArrivalsIT {
         .isEqualTo(readable);
     assertThat(
             database.query(
-                "SELECT string_agg(schemaname || '.' || tablename, ' ' ORDER BY schemaname, tablename) FROM pg_publication_tables"))
+                "SELECT string_agg(schemaname || '.' || tablename, ' ' ORDER BY schemaname, tablename) FROM (SELECT DISTINCT schemaname, tablename FROM pg_publication_tables) t"))
         .isEqualTo(readable);
   }
 

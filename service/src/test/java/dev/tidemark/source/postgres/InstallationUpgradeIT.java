@@ -213,6 +213,41 @@ class InstallationUpgradeIT {
   }
 
   @Test
+  void theScriptAddsTheReserveOfPublications() throws IOException {
+    assumeTrue(SERVER.majorVersion() >= 15);
+    install("0.6.0", administrator.role());
+
+    administrator.setUp();
+
+    assertThat(
+            run("SELECT count(*) > current_setting('max_connections')::int FROM @name@.reserve()"))
+        .isEqualTo("t");
+  }
+
+  @Test
+  void anEarlierReleasesTableKeepsItsChangesBesideARowThatCannotBeSent() throws IOException {
+    install("0.6.0", administrator.role());
+    administrator.setUp();
+    run(
+        "ALTER DATABASE " + database.name + " SET max_stack_depth = '100kB'",
+        "CREATE TABLE alerts (queries tsquery[])",
+        "GRANT SELECT ON alerts TO " + administrator.role());
+    try (LogRecorder log = new LogRecorder(administrator.source().tail("relay"));
+        Session session = administrator.source().connect("node")) {
+      session.protection().tidy(System.nanoTime());
+      log.events(session);
+
+      run(
+          """
+          INSERT INTO alerts SELECT ARRAY[string_agg('w' || n, '|')::tsquery] FROM generate_series(1, 3000) n;
+          INSERT INTO t VALUES (2)
+          """);
+
+      assertThat(log.events(session)).hasExactlyElementsOfTypes(Marked.class, Changed.class);
+    }
+  }
+
+  @Test
   void aLogThatWasUnguardedBeforeIsStillPassedOver() throws IOException {
     long start = installEarlierRelease("postgres");
     run("ALTER EVENT TRIGGER @name@_end DISABLE", "ALTER EVENT TRIGGER @name@_end ENABLE ALWAYS");

@@ -107,10 +107,15 @@ class LargeWritesIT {
   }
 
   @Test
-  void alsoIfItsTableIsInTheLastSpare() {
+  void withoutSinglesAChangeThatCannotBeSentIsPassedThoughItsTableIsInTheLastSpare() {
     assumeTrue(SERVER.majorVersion() >= 15);
     try (TestDatabase eastern = eastern()) {
       Names names = Names.of(eastern.name);
+      eastern.execute(
+          "DROP PUBLICATION "
+              + eastern.query(
+                  names.sql("SELECT string_agg(publication, ', ') FROM @name@.singles()")));
+      eastern.events();
       eastern.execute(
           names.sql("ALTER PUBLICATION @name@$" + Names.SPARE_PUBLICATIONS + " ADD TABLE t"),
           UNSENDABLE,
@@ -120,16 +125,6 @@ class LargeWritesIT {
 
       assertThat(String.join("", eastern.events().stream().map(LargeWritesIT::letter).toList()))
           .matches("UCU+AU+C");
-    }
-  }
-
-  @Test
-  @KnownIssue("a change that PostgreSQL cannot send takes its transaction's other rows with it")
-  void soItDoesInItsOwnTransaction() {
-    try (TestDatabase eastern = eastern()) {
-      eastern.execute(UNSENDABLE + "; INSERT INTO other VALUES (1)");
-
-      assertThat(eastern.events()).hasAtLeastOneElementOfType(LogRecorder.Changed.class);
     }
   }
 

@@ -158,7 +158,7 @@ class NeedlessCopiesIT {
     Fingerprint before = database.session().fingerprints(relations).getFirst();
     String fact =
         database.query(
-            "SELECT hashtextextended(concat('logged f0', ARRAY[oid]), 0) FROM pg_publication_rel");
+            "SELECT hashtextextended(concat('logged f0', ARRAY[oid]), 0) FROM pg_publication_rel ORDER BY oid");
     Fingerprint earlier =
         Fixtures.fingerprint(
             before.relation(),

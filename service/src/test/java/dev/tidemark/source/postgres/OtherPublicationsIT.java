@@ -384,7 +384,7 @@ class OtherPublicationsIT {
 
     assertThat(
             database.query(
-                "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables"))
+                "SELECT string_agg(DISTINCT tablename, ' ' ORDER BY tablename) FROM pg_publication_tables"))
         .isEqualTo("people plain");
     assertThat(
             database.query(

@@ -330,7 +330,7 @@ class PartitionsIT {
 
   private String published() {
     return database.query(
-        "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables");
+        "SELECT string_agg(DISTINCT tablename, ' ' ORDER BY tablename) FROM pg_publication_tables");
   }
 
   private String identityAndGrants(String table) {

@@ -107,6 +107,66 @@ class PlainAdministratorIT {
   }
 
   @Test
+  void everyConnectionMayHaveMadeATableAtOnce() {
+    assumeTrue(SERVER.majorVersion() >= 15);
+    database.execute("REVOKE CREATE ON DATABASE %s FROM %s".formatted(database.name, admin));
+    int count =
+        Integer.parseInt(
+            SERVER.query(
+                "SELECT current_setting('max_connections')::int - count(*) - 5 FROM pg_stat_activity"));
+    for (int n = 0; n < count; n++) {
+      String create = "CREATE TABLE u%d (n int); INSERT INTO u%1$d VALUES (1)".formatted(n);
+      holders.add(database.client().execute("SET ROLE " + admin, "BEGIN", create));
+    }
+    holders.forEach(holder -> holder.execute("COMMIT"));
+
+    database.disconnect();
+
+    assertThat(count).isGreaterThan(2 * Names.SPARE_PUBLICATIONS);
+    assertThat(database.events()).filteredOn(Changed.class::isInstance).hasSize(count);
+  }
+
+  /** As after an upgrade, or a rise of {@code max_connections}. */
+  @Test
+  void aReserveThatIsYoungerThanTheSlotIsUsedOnlyOnceTheRelayCanNameIt() {
+    assumeTrue(SERVER.majorVersion() >= 15 && SERVER.majorVersion() < 18);
+    dropTheReserve();
+    database.execute("INSERT INTO t VALUES (1)");
+    database.session().setUp();
+
+    holdEveryPublication();
+    database.execute("CREATE TABLE u (n int)");
+    holders.forEach(holder -> holder.execute("ROLLBACK"));
+    assertThat(database.query(names.sql("SELECT @name@.published('u'::regclass)"))).isNull();
+    assertThat(database.events()).filteredOn(Changed.class::isInstance).hasSize(1);
+
+    String usable = names.sql("SELECT bool_and(@name@.precedes_slot(made)) FROM @name@.reserve()");
+    TestDatabase.await(() -> {
+      SERVER.execute("CHECKPOINT");
+      long pos = database.session().mark(List.of());
+      database.events();
+      database.log().tail().confirm(pos);
+      return database.query(usable).equals("t");
+    });
+    holders.forEach(
+        holder -> holder.execute("BEGIN", "CREATE TABLE v" + holders.indexOf(holder) + " ()"));
+    database.execute("CREATE TABLE w (n int); INSERT INTO w VALUES (1)");
+
+    restartTheRelay();
+    assertThat(database.events()).filteredOn(Changed.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void fromVersion18AMigrationNeedsNoReserve() {
+    assumeTrue(SERVER.majorVersion() >= 18);
+    dropTheReserve();
+
+    addASpare();
+
+    assertThatAnInsertIsLogged("u");
+  }
+
+  @Test
   void aSpareThatAMigrationAddsIsUsedAgainAndOutlastsTheSetUp() {
     addASpare();
     database.execute("CREATE TABLE v (n int)");
@@ -140,7 +200,6 @@ class PlainAdministratorIT {
 
   @Test
   void aPublicationThatIsOnlyNamedLikeAnAddedSpareIsNotRead() {
-    assumeTrue(SERVER.majorVersion() >= 18);
     database.execute(names.sql("CREATE PUBLICATION @name@$x0 FOR TABLE hidden.t"));
     database.forgetLog();
 
@@ -172,11 +231,16 @@ class PlainAdministratorIT {
   }
 
   private void holdEveryPublication() {
-    assumeTrue(SERVER.majorVersion() >= 18);
+    assumeTrue(SERVER.majorVersion() >= 15);
     for (int n = 0; n <= Names.SPARE_PUBLICATIONS; n++) {
       String create = "CREATE TABLE u%d ()".formatted(n);
       holders.add(database.client().execute("SET ROLE " + admin, "BEGIN", create));
     }
+  }
+
+  private void dropTheReserve() {
+    String reserve = "SELECT string_agg(publication, ', ') FROM @name@.reserve()";
+    database.execute("DROP PUBLICATION " + database.query(names.sql(reserve)));
   }
 
   private void addASpare() {
@@ -194,7 +258,7 @@ class PlainAdministratorIT {
 
   private List<String> addedSpares() {
     String added =
-        "SELECT string_agg(pubname, ' ') FROM pg_publication WHERE pubname ^@ '@name@$x'";
+        "SELECT string_agg(pubname, ' ') FROM pg_publication WHERE pubname ^@ '@name@$x' AND pubinsert";
     return List.of(database.query(names.sql(added)).split(" "));
   }
 

@@ -297,10 +297,15 @@ class UnlockedArrivalsIT {
     assertThatAnInsertIsLogged("t");
   }
 
-  @Test
-  void aRestoreMayAddATableToThePublicationThatHasIt() {
+  @ParameterizedTest
+  @ValueSource(strings = {"tidemark_", "tidemark$"})
+  void aRestoreMayAddATableToThePublicationThatHasIt(String prefix) {
     run("CREATE TABLE t (n int)", "GRANT SELECT ON t TO @");
-    String holder = database.query("SELECT quote_ident(pubname) FROM pg_publication_tables");
+    String holder =
+        database.query(
+            "SELECT quote_ident(pubname) FROM pg_publication_tables WHERE pubname ^@ '"
+                + prefix
+                + "'");
     log.events(session);
 
     run(

@@ -100,6 +100,6 @@ class UnloggedIT {
 
   private String published() {
     return database.query(
-        "SELECT string_agg(schemaname, ' ' ORDER BY schemaname) FROM pg_publication_tables");
+        "SELECT string_agg(schemaname, ' ' ORDER BY schemaname) FROM (SELECT DISTINCT schemaname, tablename FROM pg_publication_tables) t");
   }
 }

@@ -33,9 +33,9 @@ public record ConflictingPublication(String publication, boolean listed) {
             SELECT pnpubid, false FROM line JOIN pg_class k USING (oid)
             JOIN pg_publication_namespace ON pnnspid = k.relnamespace
             UNION ALL
-            SELECT oid, false FROM pg_publication WHERE puballtables) taken (oid, listed)
+            SELECT oid, false FROM %s shared WHERE puballtables) taken (oid, listed)
           JOIN pg_publication p USING (oid)
-          WHERE (pubupdate OR pubdelete)
+          WHERE (pubupdate OR pubdelete) AND NOT pubname ^@ 'tidemark$'
             AND pubname::text NOT IN (
               SELECT concat(nspname, suffix) FROM pg_namespace, %s WHERE nspname ^@ 'tidemark_')
             AND (listed OR EXISTS (
@@ -43,7 +43,7 @@ public record ConflictingPublication(String publication, boolean listed) {
                 AND attgenerated <> '' AND attgenerated::text <> to_jsonb(p) ->> 'pubgencols'))
           ORDER BY listed DESC, pubname LIMIT 1)\
       """
-          .formatted(Names.PUBLICATION_SUFFIXES);
+          .formatted(Names.SHARED_PUBLICATIONS, Names.PUBLICATION_SUFFIXES);
 
   public static Optional<ConflictingPublication> parse(@Nullable String json) {
     return Optional.ofNullable(json)

@@ -28,6 +28,14 @@ public record Names(String object) {
           + SPARE_PUBLICATIONS
           + ") n) suffixes";
 
+  /**
+   * SQL for the rows of {@code pg_publication} without any pipeline's single-table publications.
+   * Those may be many, so two ranges of its index pass over them.
+   */
+  public static final String SHARED_PUBLICATIONS =
+      "(SELECT * FROM pg_publication WHERE pubname < 'tidemark$'"
+          + " UNION ALL SELECT * FROM pg_publication WHERE pubname >= 'tidemark&')";
+
   /** Leaves room for a suffix within PostgreSQL's 63 bytes. */
   private static final int PIPELINE_CHARACTERS = 30;
 
@@ -56,6 +64,11 @@ public record Names(String object) {
         .formatted(object);
   }
 
+  /** How the names of its single-table publications begin; see singles.sql. */
+  public String singles() {
+    return "tidemark$%08x$".formatted(Hashing.xxh3_64().hashCharsToInt(object));
+  }
+
   /** They count from 1. */
   public String spare(int number) {
     return object + "$" + number;
@@ -77,6 +90,8 @@ public record Names(String object) {
     return template
         .replace("@own_publications@", own)
         .replace("@publications@", publications())
+        .replace("@shared_publications@", SHARED_PUBLICATIONS)
+        .replace("@singles@", singles())
         .replace("@name@", object);
   }
 

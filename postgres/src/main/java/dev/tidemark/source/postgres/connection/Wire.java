@@ -245,6 +245,10 @@ public final class Wire {
     return database.failure(readReport());
   }
 
+  public String readNotice() {
+    return String.valueOf(readReport().getMessage());
+  }
+
   /** Reads the body of an error or a notice. */
   SQLException readReport() {
     Map<Integer, String> fields = new HashMap<>();

@@ -82,9 +82,26 @@ final class LogDecoder implements AutoCloseable {
     return beginPos > commitPos;
   }
 
+  /** Of the last transaction that has begun. */
+  long txid() {
+    return txid;
+  }
+
+  /** Reads a notice of the server's. */
+  void warned() {
+    String warning = wire.readNotice();
+    if (unsent.search().filter(search -> search.needs(warning)).isPresent()) {
+      throw new ImpasseException(warning);
+    }
+  }
+
   /** Reads one message. */
   void decode(LogListener listener) {
     int type = wire.readByte();
+    if (unsent.isLeavingOut() && unsent.search().isPresent()) {
+      skim(type, unsent.search().orElseThrow());
+      return;
+    }
     switch (type) {
       case 'B' -> {
         // The commit's start can equal the end of the one before.
@@ -114,6 +131,16 @@ final class LogDecoder implements AutoCloseable {
   @Override
   public void close() {
     transaction.close();
+  }
+
+  /** A trial delivers nothing, and changes no gate. */
+  private void skim(int type, SendableTables search) {
+    switch (type) {
+      case 'B' -> beginPos = wire.readLong() + 1;
+      case 'C' -> commitPos = beginPos;
+      case 'R' -> search.described(Integer.toUnsignedLong(wire.readInt()));
+      default -> {}
+    }
   }
 
   private void readTruncate() {

@@ -83,7 +83,8 @@ final class LogStream implements AutoCloseable {
     senderPid = database.number("SELECT pg_backend_pid()");
     database.execute(RAISE_DECODING_MEMORY);
     database.execute(
-        "SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
+        "SET lock_timeout = 0; SET client_min_messages = warning; SET wal_sender_timeout = "
+            + SERVER_PATIENCE.toMillis());
     text = LogText.of(database);
     wire = database.wire();
     wire.narrowIfNear();
@@ -149,11 +150,16 @@ final class LogStream implements AutoCloseable {
   int read(LogListener listener) {
     int type = wire.next();
     int bytes = wire.bodyBytesLeft();
-    switch (type) {
-      case 'd' -> receive(listener);
-      case 'E' -> throw new Ended(readError(), true);
-      case 'c', 'C' -> throw shuttingDown();
-      default -> {}
+    try {
+      switch (type) {
+        case 'd' -> receive(listener);
+        case 'N' -> decoder.warned();
+        case 'E' -> throw new Ended(readError(), true);
+        case 'c', 'C' -> throw shuttingDown();
+        default -> {}
+      }
+    } catch (ImpasseException e) {
+      throw new Ended(e.asErrorInTheLog(), false);
     }
     return bytes;
   }
@@ -219,12 +225,8 @@ final class LogStream implements AutoCloseable {
       long sentMicros = wire.readLong() + LogDecoder.EPOCH_MICROS;
       pause.sent(sentMicros, decoder.commitMicros());
       shutdownWatch.sent(sentMicros, decoder.commitMicros());
-      try {
-        decoder.decode(listener);
-        return;
-      } catch (ImpasseException e) {
-        throw new Ended(e.asErrorInTheLog(), false);
-      }
+      decoder.decode(listener);
+      return;
     }
     receiveKeepalive();
   }

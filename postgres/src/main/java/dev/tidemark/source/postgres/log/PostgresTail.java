@@ -27,9 +27,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes the slot over, reads {@code pgoutput}, and confirms.
  *
- * <p>The server ends a stream at a row that it cannot print, and does not say whose that is. A
- * second stream then reads that transaction by a spare publication that lacks its table, so that
- * its DDL and marks still come. A third goes on after it. The rows that are left out depend only on
+ * <p>The server ends a stream at a row that it cannot print, and does not say whose that is. A few
+ * trials find the {@link SendableTables}, and a further stream reads that transaction by their
+ * publications. If there are none, it reads by a spare that lacks the row's table, so that the DDL
+ * and marks still come. A last stream goes on after it. The rows that are left out depend only on
  * the log, so every tail delivers the same. Each stream needs a new connection, as the server keeps
  * what it knew of publications beyond an error.
  */
@@ -215,8 +216,7 @@ public final class PostgresTail implements LogTail {
     boolean delivered = false;
     for (long bytes = 0; bytes < POLL_BYTES; ) {
       if (unsent.isLeavingOut() && stream.isPast(unsent.place())) {
-        long after = Math.max(stream.pos(), unsent.end());
-        replaceStream(after);
+        goOnAfterUnsent();
       }
       if (!rights.hasVouchedFor(stream.decoder().beginPos())) {
         if (delivered) {
@@ -232,7 +232,9 @@ public final class PostgresTail implements LogTail {
         bytes += stream.read(listener);
         delivered |= stream.decoder().deliveredPos() > before;
       } catch (LogStream.Ended ended) {
-        passOverIfLasting(ended);
+        if (!tryOtherTables(ended)) {
+          passOverIfLasting(ended);
+        }
       }
     }
   }
@@ -329,7 +331,36 @@ public final class PostgresTail implements LogTail {
   }
 
   private String publications() {
-    return unsent.isLeavingOut() ? names.spare(unsent.spare()) : String.join(", ", publications);
+    return String.join(", ", unsent.isLeavingOut() ? unsent.publications(names) : publications);
+  }
+
+  /** For a stream that has got past the transaction with a row that cannot be sent. */
+  private void goOnAfterUnsent() {
+    Optional<SendableTables> search = unsent.search();
+    search.ifPresent(SendableTables::passed);
+    replaceStream(
+        search.isPresent() ? unsent.start(stream.pos()) : Math.max(stream.pos(), unsent.end()));
+  }
+
+  /** Returns false unless the error is one that a reading by single-table publications expects. */
+  private boolean tryOtherTables(LogStream.Ended ended) {
+    SendableTables tables = unsent.singles().orElse(null);
+    String report = String.valueOf(ended.error.getMessage());
+    if (tables == null) {
+      return false;
+    } else if (tables.isSearching() && LastingErrors.unprintable(ended.error).isPresent()) {
+      tables.failed();
+    } else if (!SendableTables.namesASingle(report)) {
+      return false;
+    } else if (tables.namesAll()) {
+      tables.missed(report);
+    } else {
+      // It is a later commit that began before that publication was made.
+      goOnAfterUnsent();
+      return true;
+    }
+    replaceStream(unsent.start(stream.pos()));
+    return true;
   }
 
   /**
@@ -354,11 +385,15 @@ public final class PostgresTail implements LogTail {
     boolean unprintable = LastingErrors.unprintable(error).isPresent();
     if (unprintable && !unsent.isLeavingOut()) {
       LOG.warn(
-          "PostgreSQL cannot send a row, as {}; its transaction has no events, and every table is repaired",
+          "PostgreSQL cannot send a row, as {}; its table has no events for that transaction, and is repaired",
           cause);
       LogDecoder decoder = stream.decoder();
       if (decoder.isInTransaction()) {
-        unsent.beginAt(decoder.beginPos());
+        boolean skipsMissing = beside.number("SHOW server_version_num") >= 180_000;
+        unsent.beginAt(
+            decoder.beginPos(),
+            new SendableTables(
+                Single.all(beside, names), decoder.txid(), publications, skipsMissing));
       } else {
         unsent.beginAfter(stream.pos());
       }
@@ -372,7 +407,7 @@ public final class PostgresTail implements LogTail {
           error);
     }
     gates.abandon();
-    replaceStream(stream.pos());
+    replaceStream(unsent.start(stream.pos()));
   }
 
   private void passOverCommit(String cause) {

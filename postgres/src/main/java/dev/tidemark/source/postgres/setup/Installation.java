@@ -70,6 +70,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
     String guard = guard(database).orElseGet(() -> install(database));
     database.execute(InstallationScript.selection(this));
     database.execute(names.sql("SELECT @name@.note_capture_role()"));
+    database.execute(names.sql("SELECT @name@.fill_reserve()"));
     return guard;
   }
 
@@ -83,9 +84,11 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
                 WHERE slot_name = '@name@' AND database = current_database()
                 UNION ALL SELECT 'publication ' || pubname FROM pg_publication
                 WHERE pubname = '@name@'
-                UNION ALL SELECT count(*) || ' spare publications, named @name@$ and a number'
-                FROM pg_publication WHERE pubname = ANY (@own_publications@) AND pubname <> '@name@'
+                UNION ALL SELECT count(*) || ' spare publications, whose names begin with @name@$'
+                FROM pg_publication WHERE pubname ^@ '@name@$'
                 HAVING count(*) > 0
+                UNION ALL SELECT count(*) || ' single-table publications, whose names begin with @singles@'
+                FROM pg_publication WHERE pubname ^@ '@singles@' HAVING count(*) > 0
                 UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger
                 JOIN pg_proc p ON p.oid = evtfoid WHERE pronamespace = to_regnamespace('@name@')
                 UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname = '@name@'
@@ -95,6 +98,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
     if (remove && !found.isEmpty()) {
       new ReplicationSlot(database, names).drop();
       try {
+        dropSingles(database);
         database.execute(InstallationScript.QUIETLY + String.join("\n", undo()));
       } catch (SourceException e) {
         throw needsSuperuser(
@@ -125,9 +129,23 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
         "DROP PUBLICATION IF EXISTS " + names.publications() + ";",
         names.sql(
             "DO $$ DECLARE added name; BEGIN FOR added IN SELECT pubname FROM pg_catalog.pg_publication"
-                + " WHERE pg_catalog.starts_with(pubname::text, '@name@$x') AND pg_catalog.pg_has_role(pubowner, 'USAGE')"
+                + " WHERE (pg_catalog.starts_with(pubname::text, '@name@$x') OR pg_catalog.starts_with(pubname::text, '@singles@'))"
+                + " AND pg_catalog.pg_has_role(pubowner, 'USAGE')"
                 + " LOOP EXECUTE pg_catalog.format('DROP PUBLICATION %I', added); END LOOP; END $$;"),
         names.sql("SELECT " + InstallationScript.UNLINK_LEDGER + ";"));
+  }
+
+  /** A few at a time, as the server has room for only so many locks. */
+  private void dropSingles(Database database) {
+    String batches =
+        """
+        SELECT string_agg(quote_ident(pubname), ', ') FROM (
+          SELECT pubname, row_number() OVER () / 200 AS batch FROM pg_publication
+          WHERE pubname ^@ '@singles@' AND pg_has_role(pubowner, 'USAGE')) singles GROUP BY batch
+        """;
+    for (String batch : database.texts(names.sql(batches))) {
+      database.execute(InstallationScript.QUIETLY + "DROP PUBLICATION IF EXISTS " + batch);
+    }
   }
 
   private boolean isCurrent(Database database) {

@@ -45,6 +45,7 @@ final class InstallationScript {
           "announce.sql",
           "affected.sql",
           "publication.sql",
+          "singles.sql",
           "planning.sql",
           "oversized.sql",
           "identity.sql",

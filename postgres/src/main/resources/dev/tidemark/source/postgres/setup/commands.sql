@@ -48,8 +48,10 @@ END $$;
 -- Another's event trigger that fails may keep a table out of a publication, but not in it.
 CREATE OR REPLACE FUNCTION @name@.drop_from(publication name, members regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  statement CONSTANT text :=
-    format('ALTER PUBLICATION %I DROP TABLE ONLY %s', publication, array_to_string(members, ', ONLY '));
+  -- A single that its table has left must not pass for one whose table was dropped; see singles.sql.
+  statement CONSTANT text := format(concat('ALTER PUBLICATION %I DROP TABLE ONLY %s',
+      CASE WHEN publication ^@ '@singles@' THEN '; ALTER PUBLICATION %1$I SET (publish = %3$L)' END),
+    publication, array_to_string(members, ', ONLY '), '');
 BEGIN
   PERFORM @name@.run(statement);
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN

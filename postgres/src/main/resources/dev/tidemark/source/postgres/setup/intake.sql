@@ -90,7 +90,8 @@ BEGIN
     -- Asked again, as the lock may be new.
     IF @name@.latest('@name@.may_read(@name@.capture_role(), %1$s) AND @name@.publishable(%1$s)
                       AND @name@.published(%1$s) IS NULL', id)::boolean THEN
-      PERFORM @name@.postpone(relation, reason) WHERE NOT @name@.publish_new(relation, reason = 'late');
+      PERFORM CASE WHEN @name@.publish_new(relation, reason = 'late') THEN @name@.add_single(relation, false)
+                   ELSE @name@.postpone(relation, reason) END;
     END IF;
     PERFORM @name@.postpone(relation, reason) WHERE @name@.take_notes('unopened') <> '{}';
     PERFORM @name@.note('made', '{1}') WHERE reason = 'new' AND NOT @name@.in_bulk();

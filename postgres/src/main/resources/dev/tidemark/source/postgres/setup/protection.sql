@@ -13,7 +13,7 @@ BEGIN
     RETURN;
   END IF;
   FOR theirs IN
-    SELECT oid, puballtables, to_jsonb(p) ->> 'pubgencols' AS sent FROM pg_publication p
+    SELECT oid, puballtables, to_jsonb(p) ->> 'pubgencols' AS sent FROM @shared_publications@ p
     WHERE (pubupdate OR pubdelete) AND pubname <> ALL (@own_publications@)
   LOOP
     listed := listed
@@ -130,7 +130,7 @@ END $$;
 -- pg_upgrade to 18 restores the publication without its generated columns, and PostgreSQL then
 -- refuses updates of the tables that have one. It runs none of our code, so a node calls this first.
 CREATE OR REPLACE FUNCTION @name@.publish_generated_columns() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   publication name;
 BEGIN
@@ -139,6 +139,7 @@ BEGIN
       SELECT pubname FROM pg_publication
       WHERE pubname = ANY (@own_publications@) AND pubgencols <> 's') ours
   LOOP
+    PERFORM @name@.mend_singles(ARRAY(SELECT prrelid FROM pg_publication_rel)) WHERE publication = '@name@';
     PERFORM @name@.run(format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', publication));
   END LOOP;
 END $$;
@@ -158,7 +159,7 @@ DECLARE
   relations oid[];
   blamed name[];
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> ALL (@own_publications@)) THEN
+  IF NOT EXISTS (SELECT FROM @shared_publications@ p WHERE (pubupdate OR pubdelete) AND pubname <> ALL (@own_publications@)) THEN
     RETURN;
   END IF;
   IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
@@ -173,9 +174,9 @@ BEGIN
   relations := ARRAY(SELECT @name@.exposed(relations));
   IF relations <> '{}' THEN
     blamed := ARRAY(
-      SELECT pubname FROM pg_publication WHERE EXISTS (
+      SELECT pubname FROM @shared_publications@ p WHERE EXISTS (
         SELECT FROM pg_event_trigger_ddl_commands() WHERE CASE
-          WHEN object_type = 'publication' THEN objid = pg_publication.oid
+          WHEN object_type = 'publication' THEN objid = p.oid
           WHEN object_type LIKE 'publication %' THEN
             (pg_identify_object_as_address(classid, objid, 0)).object_args[1] = pubname
           ELSE true END));
@@ -207,6 +208,12 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.on_clash() RETURNS event_trigger
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
 BEGIN
+  -- A single has a table that is published already, and is no part of the guard.
+  IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_identity ^@ '"tidemark$' AND object_type = 'publication') THEN
+    RETURN;
+  END IF;
+  PERFORM @name@.latest('@name@.mend_singles(%L)', array_agg(objid)::text) FROM pg_event_trigger_ddl_commands()
+  WHERE classid = 'pg_class'::regclass AND current_setting('server_version_num')::int >= 180000 HAVING count(*) > 0;
   PERFORM @name@.keep_guard() FROM pg_event_trigger_ddl_commands() WHERE object_type = 'publication';
   PERFORM @name@.publish_generated_columns();
   PERFORM @name@.latest('@name@.settle_clashes()');

@@ -26,12 +26,13 @@ BEGIN
           LIMIT 1);
 END $$;
 
--- The publications of Tidemark's that have the table.
+-- The publications of Tidemark's that have the table, with its single first.
 CREATE OR REPLACE FUNCTION @name@.holders(relation oid) RETURNS name[]
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
-  RETURN ARRAY(SELECT pubname FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-               WHERE prrelid = relation AND pubname = ANY (@own_publications@));
+  RETURN @name@.singles_of(relation) || ARRAY(
+    SELECT pubname FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+    WHERE prrelid = relation AND pubname = ANY (@own_publications@));
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.unpublish(relation oid) RETURNS void LANGUAGE plpgsql AS $$
@@ -86,6 +87,7 @@ BEGIN
       -- A copy may have been started just after the table left. It must hear that changes are missing.
       PERFORM @name@.announce(ARRAY[relation], 'DEFINITION');
       PERFORM @name@.run(format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', qualified));
+      PERFORM @name@.add_single(relation, false);
     END IF;
   EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
     RAISE;
@@ -105,11 +107,14 @@ WHEN insufficient_privilege THEN
   RETURN true;
 END $$;
 
+CREATE OR REPLACE FUNCTION @name@.publication_options() RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT 'publish = ''insert, update, delete, truncate''' || CASE
+    WHEN current_setting('server_version_num')::int >= 180000
+    THEN ', publish_generated_columns = stored' ELSE '' END $$;
+
 DO $$
 DECLARE
-  options text := 'publish = ''insert, update, delete, truncate''' || CASE
-    WHEN current_setting('server_version_num')::int >= 180000
-    THEN ', publish_generated_columns = stored' ELSE '' END;
+  options CONSTANT text := @name@.publication_options();
   out_of_order CONSTANT boolean := current_setting('@name@.guarded') <> 'yes' AND @name@.guard() IS NULL;
   publication name;
 BEGIN

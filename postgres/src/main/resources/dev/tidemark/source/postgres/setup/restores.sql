@@ -17,6 +17,9 @@ BEGIN
       PERFORM @name@.note('returning', ARRAY[relation]);
       PERFORM @name@.drop_from(publication, ARRAY[relation::regclass]);
       PERFORM @name@.take_notes('returning');
+    ELSIF publication ^@ '@singles@' AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = publication) THEN
+      -- It went with the table, and the restore of one schema makes no publication. A node drops it again.
+      PERFORM @name@.run(format('CREATE PUBLICATION %I WITH (publish = %L)', publication, ''));
     END IF;
   END IF;
 END $$;

@@ -3,25 +3,30 @@
 -- not wait for another. So there are spare publications, named with "$" and a number, and the relay
 -- reads them all. Nodes add to the main one, which a long migration therefore leaves free.
 
--- Whether the relay can name the spares. Before 18, decoding fails at a change from before a named
--- publication was made. So spares that were added beside an existing slot are left empty until the
--- slot needs no catalog from before them. Once one has a table, that must have been so.
+-- Whether a stream from the slot can name a publication that transaction "made" created. Before 18,
+-- decoding fails at a change from before that. So the slot must need no older catalog.
+CREATE OR REPLACE FUNCTION @name@.precedes_slot(made xid8) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  -- age() is good for 2^31 transactions, and a restored dump brings another cluster's id.
+  RETURN NOT EXISTS (
+    SELECT FROM pg_replication_slots WHERE slot_name = '@name@' AND age(made::xid) <= age(catalog_xmin)
+      AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - made::text::bigint BETWEEN 0 AND 2147483647);
+END $$;
+
+-- Whether the relay can name the spares. Those that were added beside an existing slot are left empty
+-- until they precede it. Once one has a table, that must have been so.
 --
 -- Version 14 takes no such lock, and must not be given several names: if another transaction changes
 -- a publication while it goes through them for a partition, it leaves that partition's changes out.
 CREATE OR REPLACE FUNCTION @name@.spares_readable() RETURNS boolean
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-DECLARE
-  made CONSTANT xid8 := (SELECT obj_description(oid, 'pg_publication') FROM pg_publication
-                         WHERE pubname = '@name@$1');
-  since CONSTANT bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint - made::text::bigint;
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   IF current_setting('server_version_num')::int < 150000 THEN
     RETURN false;
   END IF;
-  -- age() is good for 2^31 transactions, and a restored dump brings another cluster's id.
-  RETURN NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '@name@'
-                       AND since BETWEEN 0 AND 2147483647 AND age(made::xid) <= age(catalog_xmin))
+  RETURN @name@.precedes_slot((SELECT obj_description(oid, 'pg_publication')::xid8 FROM pg_publication
+                               WHERE pubname = '@name@$1'))
     OR EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
                WHERE pubname = ANY (@own_publications@) AND pubname <> '@name@');
 END $$;
@@ -60,23 +65,75 @@ BEGIN
   RETURN CASE WHEN @name@.slip_in(relation) THEN true ELSE @name@.add_spare(relation) END;
 END $$;
 
--- From version 18 on, a stream may name a publication that is younger than its log. So a transaction
--- can make a spare of its own, which later ones use too. Other users can make publications of any name,
--- so a function of the same name in Tidemark's schema marks it, and nobody can foresee that name.
-CREATE OR REPLACE FUNCTION @name@.add_spare(relation regclass) RETURNS boolean
-LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+-- The reserve has a publication for each transaction that the server can have open. They publish nothing,
+-- and no stream names them, so they cost nothing until one becomes a spare. Other users can make
+-- publications of any name, so the owner counts too. A comment has the transaction that made each.
+CREATE OR REPLACE FUNCTION @name@.reserve() RETURNS TABLE (publication name, made xid8) LANGUAGE sql STABLE AS $$
+  SELECT pubname, substring(obj_description(p.oid, 'pg_publication') FROM '^[0-9]{1,18}$')::xid8
+  FROM pg_publication p JOIN pg_roles r ON r.oid = pubowner
+  WHERE pubname > '@name@$x' AND pubname < '@name@$y' AND NOT (pubinsert OR puballtables)
+    AND (rolsuper OR rolname = current_user) AND pubname <> ALL (@own_publications@) $$;
+
+-- Nobody can foresee it.
+CREATE OR REPLACE FUNCTION @name@.spare_name() RETURNS text LANGUAGE sql AS $$
+  SELECT '@name@$x' || right(gen_random_uuid()::text, 12) $$;
+
+-- A node calls this whenever it connects, as it must after a change of these settings.
+CREATE OR REPLACE FUNCTION @name@.fill_reserve() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms'
+SET client_min_messages = error AS $$
 DECLARE
-  spare CONSTANT text := '@name@$x' || right(gen_random_uuid()::text, 12);
+  publication text;
 BEGIN
-  IF current_setting('server_version_num')::int < 180000 OR NOT @name@.spares_readable() THEN
+  IF current_setting('server_version_num')::int < 150000 OR NOT pg_try_advisory_xact_lock(hashtext('@name@')) THEN
+    RETURN;
+  END IF;
+  FOR publication IN SELECT @name@.spare_name() FROM generate_series((SELECT count(*) + 1 FROM @name@.reserve()), (
+    SELECT sum(current_setting(places)::int)
+    FROM unnest('{max_connections, max_prepared_transactions, max_worker_processes, max_wal_senders}'::text[]) places))
+  LOOP
+    PERFORM @name@.run(format('CREATE PUBLICATION %I WITH (publish = %L)', publication, ''));
+    -- A slot that is made later never decodes the log from before now.
+    PERFORM @name@.run(format('COMMENT ON PUBLICATION %I IS %L', publication, pg_current_xact_id()))
+    FROM pg_replication_slots WHERE slot_name = '@name@';
+  END LOOP;
+EXCEPTION WHEN OTHERS THEN
+  -- The administrator may lack CREATE on the database by now, or another's event trigger may object.
+  NULL;
+END $$;
+
+-- Makes a spare of a publication in the reserve, which later transactions use too. A function of the same
+-- name in Tidemark's schema marks it. From version 18 on, a stream may name a publication that is
+-- younger than its log, so a new one serves if the reserve has none.
+CREATE OR REPLACE FUNCTION @name@.add_spare(relation regclass) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+DECLARE
+  any_age CONSTANT boolean := current_setting('server_version_num')::int >= 180000;
+  command text;
+  spare text;
+BEGIN
+  IF NOT @name@.spares_readable() THEN
     RETURN false;
   END IF;
-  PERFORM @name@.run(format($sql$CREATE FUNCTION @name@.%1$I() RETURNS void LANGUAGE sql AS '';
-    CREATE PUBLICATION %1$I WITH (publish_generated_columns = stored)$sql$, spare));
-  PERFORM @name@.add_to(spare, relation);
-  RETURN true;
+  FOR command, spare IN SELECT * FROM (
+    SELECT 'ALTER PUBLICATION %1$I SET', unnest(@name@.latest(
+      'ARRAY(SELECT publication FROM @name@.reserve() WHERE %L OR @name@.precedes_slot(made))', any_age::text)::text[])
+    UNION ALL
+    SELECT 'CREATE PUBLICATION %1$I WITH', @name@.spare_name() WHERE any_age) ways ORDER BY 1, random()
+  LOOP
+    BEGIN
+      PERFORM @name@.run(format(command || $sql$ (%2$s); SET LOCAL lock_timeout = '500ms';
+        CREATE FUNCTION @name@.%1$I() RETURNS void LANGUAGE sql AS ''$sql$, spare, @name@.publication_options()));
+      PERFORM @name@.add_to(spare, relation);
+      RETURN true;
+    EXCEPTION WHEN lock_not_available OR duplicate_function OR internal_error THEN
+      -- Another transaction has taken this one. The last is "tuple concurrently updated".
+      NULL;
+    END;
+  END LOOP;
+  RETURN false;
 EXCEPTION WHEN OTHERS THEN
-  -- The administrator may lack CREATE on the database, or another's event trigger may object.
+  -- Another's event trigger may object.
   RETURN false;
 END $$;
 
@@ -112,3 +169,5 @@ BEGIN
   PERFORM @name@.emit('S', convert_to(publication, 'UTF8')) WHERE publication <> '@name@';
   PERFORM set_config('@name@.spare', publication, true);
 END $$;
+
+SELECT @name@.fill_reserve();

@@ -154,7 +154,7 @@ END $$;
 -- The main publication and the spares of spares.sql. The ids are numbers, so that a test against
 -- them is a filter on a table's few rows in pg_publication_rel, and not an index probe for each.
 CREATE OR REPLACE FUNCTION @name@.publications() RETURNS bigint[]
-LANGUAGE plpgsql STABLE SET jit = off AS $$
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   RETURN ARRAY(SELECT oid::bigint FROM pg_publication WHERE pubname = ANY (@own_publications@));
 END $$;
@@ -180,7 +180,7 @@ RETURNS TABLE (name text, event text, tags text, handler text) LANGUAGE sql IMMU
 -- A positive number that changes whenever an event trigger or a publication is touched, and whether
 -- all of them are in order. After a harmless change, the comment maps the new number to the former.
 CREATE OR REPLACE FUNCTION @name@.guarded_parts(OUT hash text, OUT whole boolean)
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   SELECT hashtextextended(string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid) FILTER (WHERE NOT as_added), 0)
       & x'7fffffffffffffff'::bigint | 1,

@@ -72,7 +72,7 @@ DECLARE
 BEGIN
   FOR holder, members IN
     SELECT publication, array_agg(relation)
-    FROM unnest(relations) relation, unnest(@name@.holders(relation)) publication GROUP BY publication
+    FROM unnest(relations) relation, unnest(@name@.holders(relation)) publication GROUP BY publication ORDER BY publication
   LOOP
     BEGIN
       PERFORM @name@.drop_from(holder, members);
@@ -144,6 +144,7 @@ BEGIN
   PERFORM @name@.announce(departed, 'VALUES'),
     @name@.note('values', shortened), @name@.note('default', undefaulted),
     @name@.note('constraint', CASE WHEN unconstrained THEN '{1}'::oid[] END);
+  PERFORM @name@.leave_singles(departed) WHERE departed IS NOT NULL;
   RETURN coalesce(shortened, undefaulted) IS NOT NULL;
 END $$;
 
