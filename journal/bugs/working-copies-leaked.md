@@ -19,7 +19,7 @@ A tester partitioned an excluded table as pgslice does, and its rows came out th
 A copy can outlive its original, and then nothing in the catalog shows what it is. So the command that drops or renames an excluded table notes its copies (`copies.sql`).
 A note made with the copy would miss those from before the set-up, and would be written for each run of pg_repack. An unlogged table would lose the notes in a crash, so each is a function's comment.
 
-**What remains.** A copy under an unrelated name looks like any table that the application fills. So does one whose original has gone, if that was only unreadable or a partition of an excluded table, or after a dump and restore, as the note goes by the copy's id. A held copy shows as a failed table while it exists.
+**What remained,** until [evidence replaced the likeness](../working-copies.md). A copy under an unrelated name looks like any table that the application fills. So does one whose original has gone, if that was only unreadable or a partition of an excluded table, or after a dump and restore, as the note goes by the copy's id. A held copy shows as a failed table while it exists.
 Only pg_repack itself was run; the names of pg-osc are from memory.
 
 **Test.** `WorkingCopiesIT`.

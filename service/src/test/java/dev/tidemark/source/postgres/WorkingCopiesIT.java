@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogRecorder;
@@ -67,6 +68,138 @@ class WorkingCopiesIT {
     database.execute("CREATE TABLE " + copy + " " + definition);
 
     assertHeldBack(copy, original);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          cards  | CREATE TABLE shadow (LIKE cards INCLUDING ALL)
+          cards  | create table shadow (op text, like public . "cards")
+          cards  | CREATE TABLE shadow AS SELECT pan AS p FROM cards
+          cards  | SELECT * INTO shadow FROM cards
+          cards  | CREATE VIEW v AS TABLE cards; CREATE TABLE shadow AS TABLE v
+          cards  | CREATE TABLE shadow (id int, whole cards[])
+          cards  | DO $$ BEGIN EXECUTE concat('CREATE TABLE shadow (LI', 'KE cards)'); END $$
+          cards  | CREATE FUNCTION f() RETURNS void LANGUAGE sql AS 'CREATE TABLE shadow (LIKE cards)' # SELECT f()
+          cards  | BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE shadow (LIKE cards); COMMIT
+          cards  | CREATE UNLOGGED TABLE shadow (LIKE cards) # ALTER TABLE shadow SET LOGGED
+          cards  | CREATE TABLE tool.shadow (LIKE cards) # ALTER TABLE tool.shadow SET SCHEMA public
+          cards  | CREATE TABLE first AS TABLE cards # DROP TABLE cards # CREATE TABLE shadow AS TABLE first
+          cards  | CREATE TABLE next (LIKE cards) # ALTER TABLE cards RENAME TO shadow # ALTER TABLE next RENAME TO cards
+          closed | CREATE TABLE shadow (LIKE closed)
+          closed | CREATE TABLE shadow (LIKE closed) # DROP TABLE closed
+          """)
+  void aCopyUnderAnUnrelatedNameStaysOut(String original, String commands) {
+    database.execute("INSERT INTO " + original + " VALUES (1, 'secret')");
+
+    database.execute(commands.split("#", -1));
+
+    assertHeldBack("public.shadow", original);
+  }
+
+  @Test
+  void aCopyStaysOutWhenItTakesTheNameOfItsUnreadableOriginal() {
+    database.execute(
+        "CREATE TABLE st_closed (LIKE closed)",
+        "ALTER TABLE closed RENAME TO op_closed; ALTER TABLE st_closed RENAME TO closed");
+
+    assertHeldBack("public.closed", "closed");
+  }
+
+  @Test
+  void aCopyOutlivesAPartitionOfAnExcludedTable() {
+    database.execute(
+        "DROP TABLE cards; CREATE TABLE cards (LIKE closed) PARTITION BY RANGE (id)",
+        "CREATE TABLE slice PARTITION OF cards DEFAULT",
+        "CREATE TABLE slice_new (LIKE slice)",
+        "DROP TABLE slice");
+
+    assertHeldBack("public.slice_new", "cards");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'INSERT INTO shadow SELECT $1.*'",
+        "format('INSERT INTO %I SELECT $1.*', TG_ARGV[0])"
+      })
+  void aTableThatATriggerIsAboutToFillFromAnExcludedOneStaysOut(String insert) {
+    database.execute(
+        "CREATE TABLE shadow (id bigint, pan text)",
+        "CREATE FUNCTION sync() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE %s USING NEW; RETURN NEW; END $$"
+            .formatted(insert),
+        "CREATE TRIGGER sync AFTER INSERT ON cards FOR EACH ROW EXECUTE FUNCTION sync(%s)"
+            .formatted(insert.contains("shadow") ? "" : "shadow"),
+        "INSERT INTO cards VALUES (1, 'secret')");
+
+    assertHeldBack("public.shadow", "cards");
+  }
+
+  @Test
+  void aTableThatIsInUseGoesOnWhenATriggerOfAnExcludedOneNamesIt() {
+    database.execute(
+        "INSERT INTO orders VALUES (1)",
+        "CREATE FUNCTION sync() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO orders VALUES (2); RETURN NEW; END'",
+        "CREATE TRIGGER sync AFTER INSERT ON cards FOR EACH ROW EXECUTE FUNCTION sync()",
+        "INSERT INTO cards VALUES (1, 'secret')");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(2);
+  }
+
+  @Test
+  void aCopyThatIsOlderThanTheTriggersStaysOutWhenItsOriginalHasGone() {
+    database.execute(
+        "DROP EVENT TRIGGER tidemark_%s_new".formatted(database.name),
+        "CREATE TABLE cards_old AS TABLE cards");
+    database.execute(source.admin().setUpScript());
+    log = database.closeLater(new LogRecorder(source.tail("relay")));
+
+    database.execute("DROP TABLE cards");
+
+    assertHeldBack("public.cards_old", "cards");
+  }
+
+  @Test
+  void aCommandFailsIfItsCopyCannotBeNoted() {
+    database.execute(
+        "CREATE FUNCTION deny() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RAISE ''no''; END'",
+        "CREATE EVENT TRIGGER deny ON ddl_command_start WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION deny()",
+        "ALTER EVENT TRIGGER deny ENABLE ALWAYS");
+
+    assertThatThrownBy(() -> database.execute("CREATE TABLE cards_new (LIKE cards)"))
+        .hasStackTraceContaining("Add it to source.exclude");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE gift_cards (id int, pan text)",
+        "SELECT count(*) FROM cards WHERE pan LIKE 'x'; CREATE TABLE gift_cards (id int, pan text)",
+        "SELECT count(*) FROM cards; CREATE TABLE gift_cards AS SELECT 1 AS total WITH NO DATA",
+        "CREATE TABLE other (LIKE cards); CREATE TABLE gift_cards (id int, total int)",
+        "CREATE TABLE tool.cards (id int, pan text) # CREATE TABLE gift_cards (LIKE tool.cards)",
+        "CREATE TABLE gift_cards (LIKE cards) # DROP TABLE gift_cards # CREATE TABLE gift_cards (LIKE orders)",
+        "CREATE TABLE gift_cards (LIKE closed)",
+        "CREATE INDEX ON orders (id) # CREATE TABLE gift_cards AS SELECT * FROM orders WHERE id = 1",
+        "CREATE TYPE pair AS (id int, pan text); CREATE TABLE gift_cards (id int, whole pair)",
+        "CREATE TABLE next (LIKE orders) # ALTER TABLE next RENAME TO gift_cards"
+      })
+  void aTableThatOnlyResemblesAnExcludedOneHasEventsFromItsBirth(String commands) {
+    database.execute("INSERT INTO cards VALUES (1, 'secret')");
+
+    database.execute((commands + "; INSERT INTO gift_cards VALUES (1)").split("#", -1));
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void anExcludedTableThatIsRotatedStaysOut() {
+    database.execute(
+        "ALTER TABLE cards RENAME TO cards_old; CREATE TABLE cards (id int)", "DROP TABLE cards");
+
+    assertHeldBack("public.cards_old", "cards");
   }
 
   @Test

@@ -9,13 +9,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Finds the table of which another is a working copy, as pg_repack and pg-osc make them. No catalog
- * records that. But such a copy has most of its original's columns, or a column of its row type,
- * and it is named after it: by its id, or by its name within one schema.
+ * Finds the table of which another is a working copy, as pg_repack and pg-osc make them. The
+ * triggers note that when they see the copy made, in copies.sql. Such a copy is held back while its
+ * original's name is excluded, or Tidemark's role may not read that.
  *
- * <p>A copy is held back if its original is, and also if an extension keeps it under the original's
- * id. The triggers apply the same rule, in selection.sql. When an excluded original goes first,
- * they note it for the copy, in copies.sql.
+ * <p>Two kinds have no note, and are known by having most of a table's columns or its row type: one
+ * that an extension keeps under that table's id, which is always held back, and one that is older
+ * than the triggers and has that id or name in its own.
  */
 public final class Originals {
   /** Each shorter run of the words in the name of {@code c}, as {@code part}. */
@@ -26,22 +26,29 @@ public final class Originals {
       WHERE part <> c.relname\
       """;
 
+  /** The function whose comment is the note of the table {@code nspname.relname}. */
+  public static final String NOTE_NAME =
+      "('copy$' || to_hex(hashtextextended(quote_ident(nspname) || '.' || relname, 0)))::name";
+
   /** A partition is judged by its root. {@code OFFSET 0} keeps each lookup on its index. */
   private static final String SQL =
       """
-      SELECT found.* FROM (
-        SELECT root.oid, root.relname, root.relnamespace, c.oid AS leaf FROM pg_class root
+      SELECT originals.* FROM (
+        SELECT root.oid, root.relname, root.relnamespace, c.oid AS leaf,
+          (SELECT nspname FROM pg_namespace WHERE oid = root.relnamespace),
+          EXISTS (SELECT FROM pg_depend
+                  WHERE classid = 'pg_namespace'::regclass AND objid = root.relnamespace AND deptype = 'e') AS in_extension,
+          NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '@name@_new' AND oid < root.oid) AS older
+        FROM pg_class root
         WHERE root.oid = CASE WHEN c.relispartition THEN pg_partition_root(c.oid)::oid ELSE c.oid END
           AND c.relkind IN ('r', 'p') OFFSET 0) c, LATERAL (
-      SELECT line.id, s.nspname::text, t.relname::text,
-        (o.by_id AND EXISTS (
-           SELECT FROM pg_depend WHERE classid = 'pg_namespace'::regclass AND objid = c.relnamespace AND deptype = 'e'))
+      SELECT s.nspname::text, t.relname::text, (o.by_id AND c.in_extension)
         OR (o.relkind = 'r' AND has_any_column_privilege(@reader@, c.leaf, 'SELECT') AND NOT (
            has_any_column_privilege(@reader@, o.oid, 'SELECT') AND has_schema_privilege(@reader@, o.relnamespace, 'USAGE'))
         ) IS TRUE AS held
-      FROM (@name_parts@) parts, LATERAL (
+      FROM (@name_parts@ AND (c.older OR c.in_extension)) parts, LATERAL (
           SELECT oid, relkind, reltype, relnamespace, false AS by_id FROM pg_class
-          WHERE relname = part::name AND relnamespace = c.relnamespace
+          WHERE relname = part::name AND relnamespace = c.relnamespace AND c.older
           UNION ALL SELECT oid, relkind, reltype, relnamespace, true FROM pg_class
           WHERE oid = CASE WHEN part !~ '^[0-9]{5,10}$' THEN NULL WHEN part::bigint < 4294967296 THEN part::oid END
           OFFSET 0) o,
@@ -54,11 +61,18 @@ public final class Originals {
               SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = a.attname)) > count(*)
             FROM pg_attribute a WHERE attrelid = o.oid AND attnum > 0 AND NOT attisdropped))
       UNION ALL
-      SELECT NULL, noted[2], noted[3], false
-      FROM pg_proc f, pg_description d, CAST(d.description AS text[]) noted
-      WHERE proname = ('copy$' || c.oid)::name AND pronamespace = to_regnamespace('@name@')
-        AND d.objoid = f.oid AND d.classoid = 'pg_proc'::regclass AND noted[1] = c.relname) found\
+      SELECT noted.schema, noted."table", noted.closed IS TRUE AND (o.oid <> c.oid AND readable) IS NOT TRUE
+      FROM pg_proc f, jsonb_to_recordset(obj_description(f.oid, 'pg_proc')::jsonb -> 'of')
+        noted (schema text, "table" text, closed boolean, if_replaced boolean)
+        LEFT JOIN LATERAL (
+          SELECT t.oid, has_any_column_privilege(@reader@, t.oid, 'SELECT') AND has_schema_privilege(@reader@, s.oid, 'USAGE') AS readable
+          FROM pg_class t JOIN pg_namespace s ON s.oid = t.relnamespace
+          WHERE s.nspname = noted.schema::name AND t.relname = noted."table"::name OFFSET 0) o ON true
+      WHERE proname = @note_name@ AND pronamespace = to_regnamespace('@name@')
+        AND CASE WHEN o.oid IS NULL THEN noted.if_replaced IS NULL
+                 ELSE o.oid = c.oid OR pg_partition_root(o.oid) IS DISTINCT FROM c.oid END) originals\
       """
+          .replace("@note_name@", NOTE_NAME)
           .replace("@name_parts@", NAME_PARTS);
 
   /** For {@link #problem}: the schema, name and {@code held} of each, one after the other. */

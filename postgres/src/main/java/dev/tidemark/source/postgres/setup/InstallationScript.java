@@ -116,6 +116,7 @@ final class InstallationScript {
             .replace("@lenders@", OtherTriggers.BY_MODE)
             .replace("@owners_code@", OwnersCode.sql("runner"))
             .replace("@originals@", Originals.sql("reader"))
+            .replace("@note_name@", Originals.NOTE_NAME)
             .replace("@name_parts@", Originals.NAME_PARTS)
             .replace("@version@", Integer.toString(VERSION))
             .replace("@spares@", Integer.toString(Names.SPARE_PUBLICATIONS))

@@ -89,7 +89,8 @@ BEGIN
   ELSIF created || renamed <> '{}' THEN
     PERFORM @name@.latest('@name@.watch_schemas_of(%L)', (created || renamed)::text);
   END IF;
-  PERFORM @name@.announce_missed(renamed), @name@.note_copies_of(renamed) WHERE renamed <> '{}';
+  PERFORM @name@.announce_missed(renamed), @name@.note_renames(renamed) WHERE renamed <> '{}';
+  PERFORM @name@.latest('@name@.note_births(%L)', created::text) WHERE created <> '{}';
   IF moved <> '{}' THEN
     attached := @name@.latest('@name@.unpublished(%L, %L)', moved::text, altered::text);
   END IF;
@@ -125,6 +126,10 @@ DECLARE
   granted boolean;
 BEGIN
   IF TG_TAG = 'GRANT' AND @name@.own_command() THEN
+    RETURN;
+  ELSIF TG_TAG = 'CREATE TRIGGER' THEN
+    PERFORM @name@.latest('@name@.note_trigger(%s)', objid::text) FROM pg_event_trigger_ddl_commands()
+    WHERE @name@.has_secret();
     RETURN;
   END IF;
   SELECT array_agg(DISTINCT objid) FILTER (WHERE object_type = 'table' AND command_tag !~ '^ALTER'),

@@ -116,6 +116,8 @@ END $$;
 -- Those that were "prepared" and have lost the full identity since are meant to stay out.
 CREATE OR REPLACE FUNCTION @name@.retry(relations oid[], prepared oid[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  PERFORM @name@.latest('@name@.settle_note(%s)', id::text) FROM unnest(relations) id
+  WHERE @name@.latest('@name@.may_be_swapped_out(%s)', id::text)::boolean;
   PERFORM @name@.adopt_all(relations, 'late') WHERE prepared <@ @name@.with_identity(prepared, 'f');
 END $$;
 

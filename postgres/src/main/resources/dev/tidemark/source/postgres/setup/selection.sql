@@ -8,13 +8,13 @@ BEGIN
   IF to_regclass('@name@.tidemark_scratch_held') IS NOT NULL THEN
     DELETE FROM @name@.tidemark_scratch_held WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id);
   END IF;
-  PERFORM @name@.forget_copies();
   IF obj_description('@name@.listed'::regproc, 'pg_proc') = selection THEN
     -- Only now, as others see a sequence before they see the comment that was written with it.
     IF @name@.selection_is_aside() THEN
       PERFORM setval('@name@.selection_aside', 0);
       DELETE FROM @name@.tidemark_scratch_selection;
     END IF;
+    PERFORM @name@.review_copies();
     RETURN;
   END IF;
   BEGIN
@@ -24,6 +24,7 @@ BEGIN
   END;
   INSERT INTO @name@.tidemark_scratch_selection SELECT true, selection WHERE @name@.selection_is_aside()
   ON CONFLICT (single) DO UPDATE SET patterns = excluded.patterns;
+  PERFORM @name@.review_copies();
 END $$;
 
 -- Another's event trigger may refuse the comment. The patterns are then kept aside, and the sequence
@@ -72,31 +73,18 @@ BEGIN
       AND @name@.closest(relid, 'include') = @name@.closest(relation, 'include'));
 END $$;
 
--- Whether it is a working copy that is to be held back. Originals.java has the rule.
-CREATE OR REPLACE FUNCTION @name@.is_copy(relation oid) RETURNS boolean
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-  reader CONSTANT oid := @name@.capture_role();
+-- Whether source.include has its very name, or that of a table above it.
+CREATE OR REPLACE FUNCTION @name@.named_in_include(relation oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM (SELECT relation UNION SELECT relid::oid FROM pg_partition_ancestors(relation)) line (id)
+                 WHERE strpos(@name@.closest(id, 'include'), '*') = 0) $$;
+
+-- Whether it is a working copy that is to be held back. copies.sql has the rule.
+CREATE OR REPLACE FUNCTION @name@.is_copy(relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_class c, LATERAL (@originals@ OFFSET 0) originals
-                 WHERE c.oid = relation AND (held OR EXISTS (
-                   SELECT FROM @name@.patterns('exclude') WHERE originals.nspname || '.' || originals.relname LIKE as_like))) THEN
+  IF @name@.held_for(relation) IS NULL THEN
     RETURN false;
   END IF;
-  RETURN @name@.published(relation) IS NULL AND NOT EXISTS (
-    SELECT FROM (SELECT relation UNION SELECT relid::oid FROM pg_partition_ancestors(relation)) line (id)
-    WHERE strpos(@name@.closest(id, 'include'), '*') = 0);
-END $$;
-
--- Whether it is unpublished, and a part of its name is excluded. A tool that swaps an excluded table for
--- its copy gives the table such a name. It passes for a copy only once the other has taken its place.
-CREATE OR REPLACE FUNCTION @name@.may_be_swapped_out(relation oid) RETURNS boolean
-LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
-BEGIN
-  RETURN @name@.published(relation) IS NULL AND EXISTS (
-    SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (@name_parts@) parts,
-      @name@.patterns('exclude')
-    WHERE c.oid = relation AND NOT c.relispartition AND n.nspname || '.' || part LIKE as_like);
+  RETURN @name@.published(relation) IS NULL AND NOT @name@.named_in_include(relation);
 END $$;
 
 -- Whether the patterns select a table. Nodes trust what is published, so this must hold back what they would.

@@ -171,7 +171,7 @@ RETURNS TABLE (name text, event text, tags text, handler text) LANGUAGE sql IMMU
   ('@name@_owned', 'ddl_command_end', 'DROP OWNED', 'on_ddl'),
   ('@name@_clash', 'ddl_command_end', 'CREATE PUBLICATION, ALTER PUBLICATION, ALTER TABLE', 'on_clash'),
   ('@name@_new', 'ddl_command_end', 'CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE SCHEMA, '
-     'ALTER TABLE, ALTER INDEX, ALTER SCHEMA, ALTER EXTENSION, GRANT', 'on_arrival'),
+     'ALTER TABLE, ALTER INDEX, ALTER SCHEMA, ALTER EXTENSION, GRANT, CREATE TRIGGER', 'on_arrival'),
   ('@name@_code', 'ddl_command_end', 'CREATE INDEX, CREATE STATISTICS, CREATE CAST, ALTER TABLE, '
      'ALTER FOREIGN TABLE, ALTER TYPE, ALTER SCHEMA', 'on_code'),
   ('@name@_path', 'ddl_command_start', 'ALTER TABLE', 'note_path'),

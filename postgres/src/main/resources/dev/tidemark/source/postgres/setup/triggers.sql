@@ -170,8 +170,7 @@ BEGIN
     PERFORM set_config('@name@.own_labels', @name@.latest('@name@.own_labels()'), true)
     WHERE tag = 'ALTER TYPE';
   WHEN 'sql_drop' THEN
-    PERFORM @name@.announce_missed(array_agg(objid)), @name@.vouch_for(array_agg(objid)),
-      @name@.note_copies_of(array_agg(objid))
+    PERFORM @name@.announce_missed(array_agg(objid)), @name@.vouch_for(array_agg(objid))
     FROM pg_event_trigger_dropped_objects()
     WHERE object_type = 'table' AND NOT is_temporary HAVING count(*) > 0;
     -- ALTER TABLE fires one more trigger, which takes the notes.
