@@ -43,6 +43,6 @@ Its changes until then lie in a gap, and other new tables wait meanwhile. A gate
 - The secret arrives under a name that nothing denies, in a table that no section covers, from a dump or from outside `include`.
 - It is renamed before any node of a new pipeline has run. That includes a pipeline of which Kafka and the source have both lost every record. The config is then the only decision there is.
 - It is disguised while a first start waits for its slot, and a partition is made after that and before the first gates. This one is open, and no limit: its siblings could be read again. That was [fixed later](partition-went-by-names-before-first-gates.md).
-- It is disguised in the stop for an upgrade from 0.4.0, and the slot is lost in that stop too. `upgrade` names the columns, and needs `--yes`.
+- It is disguised in the stop for an upgrade from 0.4.0, and the slot is lost in that stop too. `upgrade` names the columns, and needs `--yes`. That was [fixed later](upgrade-trusted-ids-that-no-log-had-proved.md).
 
 **Test.** `UngatedTablesIT`, `LogGatesTest`, `NewTablesTest`, `GatesFromExclusionsTest`. The simulator now moves and disguises secrets beside restores of either side and lost catalogs, and its operator no longer drops them before a new epoch.

@@ -50,7 +50,10 @@ final class GatesFromExclusions implements Step {
     if (old.predatesColumnNumbers()) {
       numberFromSource(old, shapes, gates);
     }
-    gates.forEach((relation, gate) -> histories.add(history(old, relation, gate)));
+    gates.forEach((relation, gate) ->
+        histories.add(
+            history(old, relation, gate)
+                .withUnproved(old.predatesColumnNumbers() && gate.withholds())));
     histories.forEach(history -> describe(old, history.latest()));
     old.catalog().set("gates", Trees.of(histories));
   }

@@ -88,8 +88,19 @@ class GatesFromExclusionsTest {
     assertThat(catalog.at("/gates/0/purgeBelow").asLong()).isEqualTo(100);
   }
 
-  /** For one relation that has had these names. */
+  @Test
+  void idsThatWereFoundByNameAwaitTheUnreadLog() {
+    addLane(CARDS);
+
+    assertThat(histories(List.of(CARDS))).singleElement().matches(GateHistory::unproved);
+  }
+
   private List<Gate> gates(List<TableName> names) {
+    return histories(names).stream().map(GateHistory::latest).toList();
+  }
+
+  /** For one relation that has had these names. */
+  private List<GateHistory> histories(List<TableName> names) {
     ObjectNode catalog = Trees.object();
     catalog.putObject("binding");
     for (TableName name : names) {
@@ -109,7 +120,7 @@ class GatesFromExclusionsTest {
     return catalog
         .path("gates")
         .valueStream()
-        .map(one -> Trees.as(one, GateHistory.class).latest())
+        .map(one -> Trees.as(one, GateHistory.class))
         .toList();
   }
 }

@@ -17,10 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param steps in rising order; empty once the relation is gone
  * @param purgeBelow records from before this position may hold a denied column; zero if none does
  * @param epoch the only one in which this write may stand; zero for any
- * @param sighted until its first gate, its columns as the pipeline's first start found them
+ * @param sighted until its first gate, its columns as the pipeline's first start found them. With
+ *     no relation, it only says that this root's partitions were sighted, and that none has a gate.
  * @param formerRelation the one that it had in an earlier epoch; zero if that was another database
  * @param ended what a dropped table withheld, with a position above its drop. It counts for nothing
  *     until the source loses that position.
+ * @param unproved whether an upgrade found its ids by names, which holds only if the log that was
+ *     unread by then shows no rename
  */
 public record GateHistory(
     long relation,
@@ -32,7 +35,8 @@ public record GateHistory(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Gate sighted,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long formerRelation,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Step ended) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Step ended,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unproved) {
 
   /**
    * What the transaction at {@code pos} has left.
@@ -57,12 +61,27 @@ public record GateHistory(
   }
 
   public static GateHistory blank(long relation, TableName name) {
-    return new GateHistory(relation, 0, name, 0, List.of(), 0, 0, null, 0, null);
+    return new GateHistory(relation, 0, name, 0, List.of(), 0, 0, null, 0, null, false);
   }
 
   /** A relation's first record, which lets nothing through. */
   public static GateHistory ofSight(long relation, Gate sighted) {
-    return new GateHistory(relation, 1, sighted.name(), 0, List.of(), 0, 0, sighted, 0, null);
+    return new GateHistory(
+        relation, 1, sighted.name(), 0, List.of(), 0, 0, sighted, 0, null, false);
+  }
+
+  /** Outlasts the sights of the root's partitions, which may all be replaced. */
+  public static GateHistory ofSightedRoot(TableName root) {
+    return ofSight(0, Gate.blank(root));
+  }
+
+  /** As the record that replaces this sight. */
+  public GateHistory sightedAs(Gate other) {
+    return new GateHistory(relation, version + 1, name, 0, List.of(), 0, 0, other, 0, null, false);
+  }
+
+  public boolean isSightedRoot() {
+    return relation == 0 && sighted != null;
   }
 
   public @Nullable Gate latest() {
@@ -104,7 +123,8 @@ public record GateHistory(
         epoch,
         null,
         formerRelation,
-        others.isEmpty() ? ended : null);
+        others.isEmpty() ? ended : null,
+        unproved);
   }
 
   /** The same, for a table that is gone. With no {@code last}, nothing of it is remembered. */
@@ -119,7 +139,8 @@ public record GateHistory(
         epoch,
         null,
         formerRelation,
-        last);
+        last,
+        unproved);
   }
 
   public GateHistory in(int otherEpoch) {
@@ -133,12 +154,28 @@ public record GateHistory(
         otherEpoch,
         sighted,
         formerRelation,
-        ended);
+        ended,
+        unproved);
   }
 
   public GateHistory withoutFormerRelation() {
     return new GateHistory(
-        relation, version, name, boot, steps, purgeBelow, epoch, sighted, 0, ended);
+        relation, version, name, boot, steps, purgeBelow, epoch, sighted, 0, ended, unproved);
+  }
+
+  public GateHistory withUnproved(boolean other) {
+    return new GateHistory(
+        relation,
+        version,
+        name,
+        boot,
+        steps,
+        purgeBelow,
+        epoch,
+        sighted,
+        formerRelation,
+        ended,
+        other);
   }
 
   /**
@@ -158,7 +195,8 @@ public record GateHistory(
         purgeBelow == 0 ? 0 : Long.MAX_VALUE,
         0,
         null,
-        sighted == null ? relation : 0,
-        null);
+        sighted == null && !unproved ? relation : 0,
+        null,
+        false);
   }
 }

@@ -70,6 +70,24 @@ public record GateRules(ColumnLists lists, GateView view) {
     return new Gate(table.name(), table.parents(), List.copyOf(cells), old.newcomer(), 0);
   }
 
+  /**
+   * The records of what a pipeline's first start finds. A partition that comes after its siblings
+   * gets none, as its fresh ids would hide what they show.
+   */
+  public List<GateHistory> sights(List<TableColumns> found) {
+    List<TableColumns> tables =
+        found.stream().filter(one -> !view.isUnderSightedRoot(one)).toList();
+    return Stream.concat(
+            tables.stream()
+                .map(one ->
+                    GateHistory.ofSight(one.relation(), next(one, Edit.plain(one.relation())))),
+            tables.stream()
+                .filter(one -> !one.parents().isEmpty())
+                .map(one -> GateHistory.ofSightedRoot(one.parents().getLast()))
+                .distinct())
+        .toList();
+  }
+
   /** Whether it matters what the table's columns were called before it was included. */
   boolean concerns(TableColumns table) {
     return !lists.of(table).isEmpty() || table.columns().stream().anyMatch(this::hasDeniedName);
@@ -192,7 +210,7 @@ public record GateRules(ColumnLists lists, GateView view) {
       // As after a gap, its columns are compared by their ids.
       return new Gate(sighted.name(), sighted.parents(), sighted.cells(), !vetted, 1);
     }
-    unseen |= view.differsFromSightedSiblings(table);
+    unseen |= view.differsFromSightedSiblings(table) || view.hasLostSightedSiblings(table);
     for (Member column : table.columns()) {
       Optional<State> state = view.deniedBySiblings(table, column.name()).map(Cell::state);
       if (state.isEmpty() && unseen) {

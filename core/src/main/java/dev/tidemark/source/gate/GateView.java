@@ -7,6 +7,7 @@ import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,8 @@ public final class GateView {
   private final Map<Long, Gate> gates = new HashMap<>();
   private final Map<TableName, Map<Long, Gate>> byRoot = new HashMap<>();
   private final Map<TableName, List<Gate>> sightedByRoot = new HashMap<>();
+
+  private final Map<TableName, GateHistory> sightedRoots = new HashMap<>();
 
   /** How many gates deny each name, and how many deny or doubt it without a list that says so. */
   private final Map<String, Integer> denied = new HashMap<>();
@@ -56,6 +59,8 @@ public final class GateView {
       if (history.relation() != 0) {
         histories.put(history.relation(), history);
         put(history.relation(), gate);
+      } else if (history.isSightedRoot()) {
+        sightedRoots.put(history.name(), history);
       } else {
         former.put(history.name(), history);
         count(gate, 1);
@@ -197,6 +202,27 @@ public final class GateView {
    */
   boolean hasSettledSiblings(TableColumns table) {
     return settledSiblings(table).anyMatch(gate -> hasNamesOf(gate, table));
+  }
+
+  /**
+   * Whether the partitions that were sighted under its root have all left it before any had a gate.
+   * Their column ids were all that could show what its names mean.
+   */
+  boolean hasLostSightedSiblings(TableColumns table) {
+    return isUnderSightedRoot(table) && siblings(table).isEmpty();
+  }
+
+  /** Whether partitions of its root were sighted, and may still lack gates. */
+  boolean isUnderSightedRoot(TableColumns table) {
+    return !table.parents().isEmpty() && sightedRoots.containsKey(table.parents().getLast());
+  }
+
+  /** The records of the sighted roots that have a partition with a gate by now. */
+  public List<GateHistory> gatedRoots() {
+    return sightedRoots.values().stream()
+        .filter(root -> !byRoot.getOrDefault(root.name(), Map.of()).isEmpty())
+        .sorted(Comparator.comparing(GateHistory::name))
+        .toList();
   }
 
   /** Whether a partition of its root has no gate yet, and had other names when it was sighted. */

@@ -24,7 +24,7 @@ public record LogStretch(long startPos, long sharedPos, long headPos) {
    */
   List<Step> stepsOf(GateHistory history, long boot) {
     Gate latest = history.latest();
-    boolean unproved = history.boot() != boot && history.lastPos() > sharedPos;
+    boolean unjournaled = history.boot() != boot && history.lastPos() > sharedPos;
     Step ended = history.ended();
     if (ended != null && ended.pos() > sharedPos) {
       return onlyShut(ended);
@@ -32,10 +32,14 @@ public record LogStretch(long startPos, long sharedPos, long headPos) {
     if (latest == null) {
       return history.steps();
     }
-    if ((followsGap() && latest.guards()) || (unproved && (headPos > sharedPos || followsGap()))) {
+    if (history.unproved() && followsGap()) {
+      return onlyShut(new Step(0, latest.doubted()));
+    }
+    if ((followsGap() && latest.guards())
+        || (unjournaled && (headPos > sharedPos || followsGap()))) {
       return onlyShut(history.steps().getLast());
     }
-    if (!unproved) {
+    if (!unjournaled) {
       return history.steps();
     }
     // No merger has seen the others. If this log has their causes, they are made again.

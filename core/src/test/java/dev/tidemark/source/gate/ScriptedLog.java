@@ -103,7 +103,7 @@ public final class ScriptedLog implements GateStore {
     return define(table, Occasion.Edit.of(table.relation(), List.of(), List.of(allowed)));
   }
 
-  Passage define(TableColumns table, Occasion occasion) {
+  public Passage define(TableColumns table, Occasion occasion) {
     gates.begin(++pos);
     Passage passage = gates.define(table, occasion);
     var _ = gates.commit();

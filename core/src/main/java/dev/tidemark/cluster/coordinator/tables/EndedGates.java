@@ -21,7 +21,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Ends the gates of dropped tables, which no edit can reach. What they withheld is remembered, as a
- * restore can bring a table back when the config has long forgotten it.
+ * restore can bring a table back when the config has long forgotten it. It also ends the doubts
+ * that a first start and an upgrade leave on record.
  */
 final class EndedGates {
   /** An earlier table is forgotten, unless it is the last that withheld some name. */
@@ -38,6 +39,9 @@ final class EndedGates {
   private long passedPos;
 
   private long markPos;
+
+  /** A position above the last upgrade; zero until it is needed. */
+  private long upgradedBelow;
 
   /** {@code heartbeat} logs one, and gives its position. */
   EndedGates(GateStore store, LongSupplier heartbeat, LongSupplier relayedPos) {
@@ -64,10 +68,28 @@ final class EndedGates {
             });
       } else if (gone.sighted() != null && !existing.contains(gone.relation())) {
         revised.add(gone.next(0, List.of(), 0));
+      } else if (gone.unproved() && last != null && hasPassedTheUpgrade()) {
+        revised.add(gone.next(gone.boot(), gone.steps(), gone.purgeBelow()).withUnproved(false));
       }
     }
+    rules.view().gatedRoots().forEach(root -> revised.add(root.next(0, List.of(), 0)));
     revised.addAll(forgotten(rules));
     passedPos = relayedPos.getAsLong();
+    if (!revised.isEmpty()) {
+      var _ = store.reviseGates(revised);
+    }
+  }
+
+  /** A sighted partition that is left out gets no gate, so no sibling must wait for that. */
+  void detachSights(GateRules rules, Set<Long> leftOut) {
+    List<GateHistory> revised = new ArrayList<>();
+    for (GateHistory history : rules.view().histories()) {
+      Gate sight = history.sighted();
+      if (sight != null && !sight.parents().isEmpty() && leftOut.contains(history.relation())) {
+        Gate alone = new Gate(sight.name(), List.of(), sight.cells(), sight.newcomer(), 0);
+        revised.add(history.sightedAs(alone));
+      }
+    }
     if (!revised.isEmpty()) {
       var _ = store.reviseGates(revised);
     }
@@ -135,6 +157,12 @@ final class EndedGates {
       }
     }
     return forgotten;
+  }
+
+  /** If it did so by a gap, the relay has doubted the gates first. */
+  private boolean hasPassedTheUpgrade() {
+    upgradedBelow = upgradedBelow == 0 ? mark() : upgradedBelow;
+    return upgradedBelow <= passedPos;
   }
 
   private long mark() {

@@ -7,7 +7,6 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.gate.GateRules;
 import dev.tidemark.source.gate.Gates;
-import dev.tidemark.source.gate.Occasion.Edit;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -50,12 +49,9 @@ public final class FirstSight {
             .map(Listing::relation)
             .filter(relation -> !known.contains(relation))
             .toList();
-    if (!restricted.isEmpty()) {
-      List<GateHistory> records =
-          session.columns(restricted).stream()
-              .map(one ->
-                  GateHistory.ofSight(one.relation(), rules.next(one, Edit.plain(one.relation()))))
-              .toList();
+    List<GateHistory> records =
+        restricted.isEmpty() ? List.of() : rules.sights(session.columns(restricted));
+    if (!records.isEmpty()) {
       // One that does not stand has been overtaken by a gate, or by another node's sight.
       var _ = catalog.reviseGates(records);
     }

@@ -102,6 +102,12 @@ final class GateKeeper {
     Set<Long> existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
     settled.keySet().retainAll(existing);
     endedGates.step(rules, existing, routed);
+    endedGates.detachSights(
+        rules,
+        listed.stream()
+            .filter(table -> !config.includes(table.name()))
+            .map(Listing::relation)
+            .collect(Collectors.toSet()));
     if (listed.stream().noneMatch(this::awaitsFirstGate)) {
       endedGates.endSearch(rules);
     }

@@ -13,6 +13,9 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a dropped table withheld stays out if a restore brings the table back. */
 class EndedGatesTest {
@@ -39,6 +42,96 @@ class EndedGatesTest {
     assertThat(log.all().latest().excludesAny()).isFalse();
     log.create(table(8, "cards 1:id 2:pan"));
     assertThat(log.write(table(8, "cards 1:id 2:pan"))).isEqualTo("id pan");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartitionWaitsIfItsSightedSiblingsWentBeforeTheyHadGates(boolean isBornInTheLog) {
+    sightPartition();
+    dropAllBut(Set.of(7L));
+    TableColumns later = table(9, "days_2<days 1:id 2:note 3:pan");
+
+    log.define(later, isBornInTheLog ? Occasion.Logged.ARRIVAL : Occasion.Edit.plain(9));
+
+    assertThat(log.write(later)).contains("may now be called id or note", "tidemark allow");
+  }
+
+  @Test
+  void aPartitionWaitsIfItsSightedSiblingWasDetachedBeforeItHadAGate() {
+    sightPartition();
+    log.start(table(8, "days_1 1:id 2:note 3:pan"));
+    TableColumns later = table(9, "days_2<days 1:id 2:note 3:pan");
+
+    log.start(later);
+
+    assertThat(log.write(later)).contains("may now be called id or note");
+  }
+
+  @Test
+  void aPartitionThatComesBeforeTheSlotIsJudgedByTheIdsOfItsSightedSibling() {
+    sightPartition();
+    TableColumns later = table(9, "days_2<days 1:id 2:note 3:pan");
+    log.reviseGates(log.all().latest().sights(List.of(later)));
+
+    log.start(table(8, "days_1<days 1:id 3:note 4:pan"));
+    log.start(later);
+
+    assertThat(log.write(later)).matches("id|refused.*");
+  }
+
+  @Test
+  void aPartitionAsksForAnOperatorIfItsSightedSiblingIsLeftOut() {
+    sightPartition();
+    ended.detachSights(log.all().latest(), Set.of(8L));
+    TableColumns later = table(9, "days_2<days 1:id 2:note 3:pan");
+
+    log.start(later);
+
+    assertThat(log.write(later)).contains("tidemark allow");
+  }
+
+  @Test
+  void aRootMayReplaceAllItsPartitionsOnceOneHasHadAGate() {
+    log.start(sightPartition());
+    dropAllBut(Set.of(7L, 8L));
+    dropAllBut(Set.of(7L));
+    TableColumns later = table(9, "days_2<days 1:id 2:note 3:pan");
+
+    log.create(later);
+
+    assertThat(log.write(later)).isEqualTo("id note");
+  }
+
+  private TableColumns sightPartition() {
+    log.configure(Map.of("cards", Set.of("pan"), "days", Set.of("pan")));
+    TableColumns first = table(8, "days_1<days 1:id 2:note 3:pan");
+    log.reviseGates(log.all().latest().sights(List.of(first)));
+    return first;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, refused.*tidemark allow.*", "true, id"})
+  void idsThatAnUpgradeFoundByNameAreDoubtedIfTheUnreadLogIsLost(boolean wasRead, String outcome) {
+    GateHistory gate = log.gates().getFirst();
+    log.reviseGates(List.of(gate.next(gate.boot(), gate.steps(), 0).withUnproved(true)));
+    if (wasRead) {
+      dropAllBut(Set.of(7L));
+    }
+
+    log.open(new LogStretch(log.pos + 50, log.pos, log.pos));
+    log.edit(CARDS);
+
+    assertThat(log.write(CARDS)).matches(outcome);
+  }
+
+  @Test
+  void idsThatAnUpgradeFoundByNameAreDoubtedInANewEpoch() {
+    GateHistory gate = log.gates().getFirst();
+    log.reviseGates(List.of(gate.next(gate.boot(), gate.steps(), 0).withUnproved(true)));
+
+    log.beginEpoch();
+
+    assertThat(log.edit(CARDS).refusal()).contains("tidemark allow");
   }
 
   @Test
