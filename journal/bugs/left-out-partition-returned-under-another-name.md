@@ -16,4 +16,8 @@ That first covered only a return from another topic. But a namesake in a family 
 
 **Turned down.** Emptying the retired name unasked. A retired lane gets no debt, so a shard that is lost with the mark would keep its rows.
 
-**Still open.** If the rename lies in a lost history after which the source has other ids, nothing links the two names.
+**After a restore.** If the rename lies in a lost history after which the source has other ids, nothing links the two names. So `new-epoch` records as suspects those partitions of the root whose names have never been started (`UnfoundPartitions`), and each stops in the same way.
+The remedy also suits a suspect that is another table, as it deletes the rows that were left. Partitions that are made later are no suspects.
+
+Bounds would have named the partition in most cases, but no record has them, and a detach can change them. Stopping every later partition would have needed no record, but would have stopped a daily job for good.
+A partition that takes another's name in that history, or gives its own to another, counts as dropped: its rows stay, as those of any left-out partition that is dropped do.

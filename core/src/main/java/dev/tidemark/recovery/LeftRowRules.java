@@ -7,6 +7,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,12 +61,8 @@ record LeftRowRules(
    * @param lanes the last reports of all lanes that have ever ended, the latest last
    */
   Map<TableName, LaneProgress> ofExistingTables(List<LaneProgress> lanes) {
-    Map<Placement.Slot, LaneProgress> latest = new TreeMap<>();
-    lanes.stream()
-        .filter(lane -> lane.relation() != 0)
-        .forEach(lane -> latest.put(lane.slot(), lane));
     Map<TableName, LaneProgress> existing = new TreeMap<>();
-    for (LaneProgress lane : latest.values()) {
+    for (LaneProgress lane : latestStarted(lanes)) {
       Placement table = lane.placement();
       if (table.tie() != null
           && lane.digest().rows() != 0
@@ -87,6 +84,15 @@ record LeftRowRules(
     return hasItsSource && known != 0
         ? known
         : listed.getOrDefault(table, names.containsKey(known) ? 0 : known);
+  }
+
+  /** Of each lane, the last of these reports that knows its table's id. */
+  static Collection<LaneProgress> latestStarted(List<LaneProgress> lanes) {
+    Map<Placement.Slot, LaneProgress> latest = new TreeMap<>();
+    lanes.stream()
+        .filter(lane -> lane.relation() != 0)
+        .forEach(lane -> latest.put(lane.slot(), lane));
+    return latest.values();
   }
 
   private boolean hasItsName(LaneProgress lane) {

@@ -87,6 +87,11 @@ public final class NewEpoch {
     Optional<Binding> last = bindingOf(shown);
     LeftRowRules leftRows = survey.leftRows();
     boolean whole = shown.shards().isEmpty();
+    UnfoundPartitions unfound =
+        new UnfoundPartitions(
+            leftRows,
+            session.list(),
+            last.isPresent() && leftRows.hasItsSource() ? catalog.tables() : null);
     Binding halted =
         whole
             ? raiseEpoch(last, shown.wentBack() ? Halt.ofAll(Halt.WENT_BACK) : UNFINISHED)
@@ -142,11 +147,13 @@ public final class NewEpoch {
             .filter(table -> present.contains(table.table()) && shards.containsAll(table.shards()))
             .toList());
     turn.bury(endings.tombstones(catalog.tables().values(), lanes));
-    recognize(
-        turn,
-        leftRows.ofExistingTables(
-            Stream.concat(forgotten.stream().flatMap(one -> one.lanes().stream()), lanes.stream())
-                .toList()));
+    List<LaneProgress> ended =
+        Stream.concat(forgotten.stream().flatMap(one -> one.lanes().stream()), lanes.stream())
+            .toList();
+    recognize(turn, leftRows.ofExistingTables(ended));
+    if (whole) {
+      unfound.record(turn, ended);
+    }
     for (ShardProgress report : reports) {
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
         turn.confirm();

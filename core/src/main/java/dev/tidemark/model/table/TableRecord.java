@@ -53,13 +53,17 @@ public record TableRecord(
    * @param bareKeys whether an earlier release gave its rows Kafka keys that do not name it, which
    *     are right only under a root with a primary key
    * @param hashes those of its latest start, if it has several lanes and follows migrations
+   * @param suspects the relations that it may be, if a new epoch has found neither its name nor its
+   *     id
    */
   public record Admission(
       long relation,
       @Nullable Attachment attachment,
       List<String> laneColumns,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bareKeys,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Long> suspects) {
     public Admission(long relation, @Nullable Attachment attachment, List<String> laneColumns) {
       this(relation, attachment, laneColumns, false, null);
     }
@@ -67,6 +71,19 @@ public record TableRecord(
     /** With the same lanes, as far as they can hold for this relation. */
     public Admission of(long other, Attachment attached) {
       return new Admission(other, attached, laneColumns, false, other == relation ? hashes : null);
+    }
+
+    public Admission(
+        long relation,
+        @Nullable Attachment attachment,
+        List<String> laneColumns,
+        boolean bareKeys,
+        @Nullable RowHashes hashes) {
+      this(relation, attachment, laneColumns, bareKeys, hashes, List.of());
+    }
+
+    public Stream<Long> possibleRelations() {
+      return Stream.concat(Stream.of(relation), suspects.stream());
     }
   }
 
@@ -291,6 +308,11 @@ public record TableRecord(
   public TableRecord withoutRelations() {
     return with(isBuried() ? List.of() : List.of(0L))
         .with(admission == null ? null : new Admission(0, null, admission.laneColumns()));
+  }
+
+  /** For a name whose rows are of one of these relations, or of one that is gone. */
+  public TableRecord suspecting(List<Long> suspects) {
+    return withRelation(0).with(new Admission(0, null, laneColumns(), false, null, suspects));
   }
 
   /** Without the tombstone's relations. One of a placement that it has left changes nothing. */

@@ -101,7 +101,8 @@ final class DroppedTableCleaner {
       // Lanes of an earlier placement go first.
       if (record == null
           || record.leaving() != null
-          || (record.admission() != null && existing.contains(record.admission().relation()))
+          || (record.admission() != null
+              && record.admission().possibleRelations().anyMatch(existing::contains))
           || own.stream()
               .anyMatch(lane -> !lane.placement().id().equals(record.placement().id()))) {
         return;

@@ -99,8 +99,9 @@ final class LeftRows {
         .<Description>map(former ->
             new Description.Refused(
                 table.name(),
-                "it has left rows in %s as %s, to which a copy would be added; give it that name again and include it, and rename it once it is live"
-                    .formatted(former.topic(), former.table())))
+                "it %s left rows in %s as %s, to which a copy would be added; give it that name again and include it, and rename it once it is live"
+                    .formatted(
+                        isSuspected(former) ? "may have" : "has", former.topic(), former.table())))
         .orElse(description);
   }
 
@@ -111,8 +112,14 @@ final class LeftRows {
         .filter(other -> other.topic().equals(table.placement().topic()))
         // One that is left out may have yet to retire.
         .filter(other -> !config.includes(other.table()) || hasRetired(other))
-        .filter(other -> hasRowsOf(table.listing().relation(), other))
+        .filter(other -> isSuspected(other) || hasRowsOf(table.listing().relation(), other))
         .findFirst();
+  }
+
+  /** Whether a new epoch found its rows, and could not tell which table they are of. */
+  private boolean isSuspected(Placement table) {
+    TableRecord record = placements.record(table.table());
+    return record != null && record.admission() != null && !record.admission().suspects().isEmpty();
   }
 
   private boolean hasRetired(Placement table) {

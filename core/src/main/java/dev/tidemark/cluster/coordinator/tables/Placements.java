@@ -113,11 +113,13 @@ final class Placements {
     return names.containsKey(relation);
   }
 
-  /** The records whose latest starts were of this relation. */
+  /** The records whose latest starts were of this relation, or may have been. */
   List<TableRecord> lastStartedWith(long relation) {
     return started.getOrDefault(relation, Set.of()).stream()
         .map(records::get)
-        .filter(one -> one.admission() != null && one.admission().relation() == relation)
+        .filter(one ->
+            one.admission() != null
+                && one.admission().possibleRelations().anyMatch(id -> id == relation))
         .toList();
   }
 
@@ -285,9 +287,11 @@ final class Placements {
     }
     records.put(record.name(), record);
     if (record.admission() != null) {
-      started
-          .computeIfAbsent(record.admission().relation(), _ -> new TreeSet<>())
-          .add(record.name());
+      record
+          .admission()
+          .possibleRelations()
+          .forEach(relation ->
+              started.computeIfAbsent(relation, _ -> new TreeSet<>()).add(record.name()));
     }
     for (long relation : record.relations()) {
       names.computeIfAbsent(relation, _ -> new HashSet<>()).add(record.name());
