@@ -32,6 +32,7 @@ An owner fences the sequence in pairs, writes under the last, and adds a pair if
 A fence raises both producer epochs of a pair by one, and an abort only its own, so they differ from then on. That also shows the aborts under 0.7.0, with nothing stored.
 
 The sequence would grow for ever, so one more id, `-oldest`, holds the first pair to fence as its timeout. An owner fences two pairs before its own, and any in which a denial may hide an open transaction.
+The first version counted that from 1 ms, which passed on one broker. On a cluster, takeovers failed with `COORDINATOR_NOT_AVAILABLE`, as that timeout also limits the wait for replicas. It now counts from 10 s.
 The checkpoints were no place for that number: they are read only after the fence, and can be lost.
 
 A node whose config compacts any table makes that id. From then on every owner follows it, whatever its own config, and so do `upgrade` and `new-epoch`. Other pipelines keep their ids, and pay two lookups at a takeover.

@@ -13,6 +13,9 @@ import org.apache.kafka.common.protocol.Errors;
  * before any fence, outlasts the loss of any topic, and expires together with the ids.
  */
 public final class OldestPair {
+  /** Kafka gives the replication of an id's state only as long as that id's timeout. */
+  private static final int BASE_MILLIS = 10_000;
+
   private final BrokerClient brokerClient;
   private final String id;
 
@@ -32,13 +35,13 @@ public final class OldestPair {
   OptionalInt read() {
     var state = new TransactionCoordinator(brokerClient, id).presentState();
     return state.errorCode() == Errors.NONE.code()
-        ? OptionalInt.of(state.transactionTimeoutMs() - 1)
+        ? OptionalInt.of(state.transactionTimeoutMs() - BASE_MILLIS)
         : OptionalInt.empty();
   }
 
   /** A late write can lower the number, which only has the next owner fence more ids. */
   void write(int pair) {
     var past = new ProducerFencer.Past(Set::of, () -> {});
-    var _ = new ProducerFencer(brokerClient, id, past).raise(pair + 1);
+    var _ = new ProducerFencer(brokerClient, id, past).raise(BASE_MILLIS + pair);
   }
 }

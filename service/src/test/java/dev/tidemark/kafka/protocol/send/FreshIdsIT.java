@@ -141,6 +141,14 @@ class FreshIdsIT {
   }
 
   @Test
+  void theIdThatHoldsTheOldestPairLeavesKafkaTimeToReplicateIt() {
+    new OldestPair(brokerClient, id).establish();
+
+    var state = new TransactionCoordinator(brokerClient, id + "-oldest").presentState();
+    assertThat(state.transactionTimeoutMs()).isGreaterThanOrEqualTo(10_000);
+  }
+
+  @Test
   void anAbortFromBeforeCompactionWasAskedForCountsToo() {
     write(fence());
     Transactions second = fence();
