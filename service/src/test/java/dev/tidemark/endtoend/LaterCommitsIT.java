@@ -103,6 +103,46 @@ class LaterCommitsIT {
     }
   }
 
+  /** After a long run of failures the relay searches, as it does if it may see no statistics. */
+  @Test
+  void whatASearchMissesBetweenUndecodableTransactionsLiesInTheGap() {
+    for (int n = 0; n < 60; n++) {
+      commitUndecodably("");
+    }
+    long beforeInsert = position();
+    server.execute("INSERT INTO u VALUES (1, 'between')");
+    long afterInsert = position();
+    for (int n = 0; n < 60; n++) {
+      commitUndecodably("");
+    }
+    server.execute("INSERT INTO u VALUES (2, 'after')");
+
+    startAndAwaitExact("u");
+
+    assertThat(events("u")).endsWith("after");
+    assertThat(lane("u").gap().stretches())
+        .anyMatch(gap -> gap.from() <= beforeInsert && gap.to() >= afterInsert);
+  }
+
+  @Test
+  void aPreparedGrantThatDdlOvertakesLeavesAGapAndExactRows() {
+    server.execute(
+        "REVOKE USAGE ON SCHEMA public FROM PUBLIC, capture",
+        "BEGIN; GRANT USAGE ON SCHEMA public TO capture; PREPARE TRANSACTION 'grant'",
+        "ALTER TABLE t ADD m int",
+        "COMMIT PREPARED 'grant'");
+    long beforeInsert = position();
+    server.execute("INSERT INTO t VALUES (1, 'after'); INSERT INTO u VALUES (1, 'after')");
+    long afterInsert = position();
+
+    startAndAwaitExact("t");
+
+    assertThat(events("u")).containsExactly("after");
+    assertThat(events("t")).isEmpty();
+    assertThat(lane("t").gap().stretches())
+        .anyMatch(gap -> gap.from() <= beforeInsert && gap.to() >= afterInsert);
+  }
+
   /** The type has no output function at the time of one insert. */
   private void commitUndecodably(String ddl) {
     server.execute(
