@@ -13,12 +13,13 @@
     <module>core</module>
     <module>kafka</module>
     <module>postgres</module>
+    <module>client</module>
+    <module>mirror</module>
     <module>server</module>
     <module>checker</module>
     <module>lab</module>
     <module>rig</module>
     <module>service</module>
-    <module>client</module>
     <module>examples</module>
     <module>compatibility</module>
     <module>acceptance</module>

@@ -9,7 +9,7 @@
   </parent>
   <artifactId>tidemark-examples</artifactId>
   <name>Tidemark examples</name>
-  <description>A billing mirror and a fraud consumer, built on the client.</description>
+  <description>A fraud consumer and an archive of rows, built on the client.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -21,11 +21,6 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-client</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <version>42.7.15</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -54,7 +54,7 @@
     <dependencySet>
       <outputDirectory>client</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
-      <scope>provided</scope>
+      <scope>runtime</scope>
       <includes>
         <include>dev.tidemark:tidemark-client</include>
       </includes>

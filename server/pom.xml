@@ -17,6 +17,11 @@
       <artifactId>tidemark-kafka</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-mirror</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Sources are found on the class path, so no code here can name one. -->
     <dependency>
       <groupId>dev.tidemark</groupId>

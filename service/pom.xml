@@ -100,15 +100,6 @@
     <!-- Adds target/tidemark-VERSION.tar.gz. -->
     <profile>
       <id>release</id>
-      <dependencies>
-        <!-- Only so that the archive can carry it. -->
-        <dependency>
-          <groupId>dev.tidemark</groupId>
-          <artifactId>tidemark-client</artifactId>
-          <version>${project.version}</version>
-          <scope>provided</scope>
-        </dependency>
-      </dependencies>
       <build>
         <plugins>
           <plugin>

@@ -1,4 +1,4 @@
-# BillingMirror stopped once a table had had 1,600 columns (partly open)
+# BillingMirror stopped once a table had had 1,600 columns
 
 **Found by** an outside tester of clients and connectors.
 
@@ -10,7 +10,9 @@
 
 **Cost.** That copies the table under an exclusive lock. Triggers are not carried over. A view on the table makes it fail, as do [policies and grants on columns](remade-mirror-table-opened-up.md).
 
-**Still open.** A table that needs over 1,598 columns at once, beside the mirror's own two. Making it anew frees nothing there, and the old columns cannot go while another lane's rows may need them.
+**Later.** BillingMirror gave way to [the mirror](../mirror.md), which keeps a table for each lane. It does not make a table anew by itself, but loads one again that the user drops.
+
+**Left open then.** A table that needs over 1,598 columns at once, beside the mirror's own two. Making it anew frees nothing there, and the old columns cannot go while another lane's rows may need them.
 That would take a table for each lane.
 
 **Test.** `MirrorTableIT.aTableIsFollowedThroughAnyNumberOfColumnNames` and the two after it, of which the last is marked.

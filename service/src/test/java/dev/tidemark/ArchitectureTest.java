@@ -52,7 +52,7 @@ class ArchitectureTest {
   @Test
   void onlyTheAdapterAndTheToolsKnowKafka() {
     onlyUsedBy(
-        own("kafka", "checker", "audit", "bench", "demo", "local"),
+        own("kafka", "checker", "audit", "bench", "demo", "local", "client", "mirror"),
         "org.apache.kafka..",
         "kafka..");
   }
@@ -132,7 +132,8 @@ class ArchitectureTest {
 
   @Test
   void onlyThePostgresSourceAndTheToolsKnowJdbc() {
-    onlyUsedBy(own("source.postgres", "load", "checker"), "java.sql..", "org.postgresql..");
+    onlyUsedBy(
+        own("source.postgres", "load", "checker", "mirror"), "java.sql..", "org.postgresql..");
   }
 
   @Test
@@ -162,6 +163,11 @@ class ArchitectureTest {
   @Test
   void theCheckerSharesNoCodeWithTheService() {
     usesOnly(own("checker"), own("checker"));
+  }
+
+  @Test
+  void theMirrorKnowsThePipelineOnlyThroughTheClient() {
+    usesOnly(own("mirror", "client"), own("mirror", "client"));
   }
 
   @Test

@@ -94,6 +94,16 @@ public final class Bookmark {
     return bytes.toByteArray();
   }
 
+  /**
+   * From here a subscription delivers this table from its beginning again, and goes on with the
+   * others. It fetches their topics again too.
+   */
+  public Bookmark without(String table) {
+    Map<LaneId, Cursor.Saved> others = new HashMap<>(lanes);
+    others.keySet().removeIf(lane -> lane.table().equals(table));
+    return new Bookmark(pipelineId, selection, place, Map.of(), others, floor);
+  }
+
   /** A pipeline that was destroyed and made again counts from 1, which would pass for resends. */
   void requireFit(String id, Selection wanted) {
     if (!id.equals(pipelineId)) {

@@ -53,6 +53,9 @@ final class Feeds {
   /** Whether the consumer has yet to have a round with these tables, or with all of them. */
   private boolean isNew;
 
+  /** Those of the bookmark, until the first round, if it had others. */
+  private @Nullable Selection formerTables;
+
   /** The feed whose partition is being read beyond its queue, for one lane's sake. */
   private @Nullable Feed scouting;
 
@@ -70,9 +73,10 @@ final class Feeds {
     floor = bookmark == null ? SourcePosition.START : bookmark.floor;
     savedLanes = new HashMap<>(bookmark == null ? Map.of() : bookmark.lanes);
     isNew = deliveredTo.equals(SourcePosition.START) || !hasSameTables(bookmark);
-    // A table that was not selected before may have records below the offsets. Seqs sort them out.
-    savedOffsets =
-        new HashMap<>(bookmark != null && hasSameTables(bookmark) ? bookmark.offsets : Map.of());
+    formerTables = bookmark == null || hasSameTables(bookmark) ? null : bookmark.selection;
+    // Every table's events may lie in a partition of early.
+    boolean keepsOffsets = formerTables == null || !selection.wantsEvents();
+    savedOffsets = new HashMap<>(bookmark != null && keepsOffsets ? bookmark.offsets : Map.of());
     history = selection.wantsHistory() ? new History(schemas, cursors.values()) : null;
   }
 
@@ -107,6 +111,7 @@ final class Feeds {
         .filter(this::mayBePassedOver)
         .map(LaneReport::partition)
         .forEach(savedOffsets::remove);
+    forgetOffsetsOfAddedTables(target);
     if (!selection.wantsEveryRecord()) {
       leaveFormerPlacements(target);
     }
@@ -130,6 +135,16 @@ final class Feeds {
       topics.read(opened);
     }
     return feeds.values().stream().filter(feed -> feed.owes() || feed.awaitsTails()).toList();
+  }
+
+  /** A table that was not selected before may have records below them. Seqs sort those out. */
+  private void forgetOffsetsOfAddedTables(Target target) {
+    for (LaneReport lane : target.laneReports()) {
+      if (formerTables != null && !formerTables.includes(lane.id().table())) {
+        savedOffsets.remove(lane.partition());
+      }
+    }
+    formerTables = null;
   }
 
   /**
@@ -350,7 +365,8 @@ final class Feeds {
   }
 
   Map<TopicPartition, Long> offsets() {
-    Map<TopicPartition, Long> offsets = new HashMap<>(savedOffsets);
+    Map<TopicPartition, Long> offsets =
+        new HashMap<>(formerTables == null ? savedOffsets : Map.of());
     feeds.forEach((partition, feed) -> offsets.put(partition, feed.resumeOffset()));
     return offsets;
   }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 final class Progress {
   private final Selection selection;
+  private final Roots roots;
   private final List<Shard> shards = new ArrayList<>();
   private int unnamedEpoch = 1;
 
@@ -61,7 +62,8 @@ final class Progress {
     SchemaTally.Claim schemas = SchemaTally.Claim.NONE;
   }
 
-  Progress(int partitions, Selection selection) {
+  Progress(int partitions, Selection selection, Roots roots) {
+    this.roots = roots;
     this.selection = selection;
     shardCount = partitions;
     addShards();
@@ -114,6 +116,7 @@ final class Progress {
     }
     for (Json lane : report.objects("lanes")) {
       LaneId id = LaneId.of(lane);
+      roots.reported(lane);
       if (selection.includes(id.table())) {
         shard.laneReports.put(id, LaneReport.of(id, lane, shard.pos, opensEpoch, earlier.get(id)));
       }
@@ -122,6 +125,7 @@ final class Progress {
 
   /** Takes the record with which a dropped table's lane ends. */
   void ended(Json report) {
+    roots.reported(report.objects("lanes").get(0));
     LaneId id = LaneId.of(report.objects("lanes").get(0));
     if (selection.includes(id.table())) {
       shards

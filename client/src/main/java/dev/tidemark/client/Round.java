@@ -28,6 +28,7 @@ final class Round {
   private final Target target;
   private final Selection selection;
   private final Feeds feeds;
+  private final Roots roots;
   private final List<Feed> owing;
   private final TreeSet<Head> due = new TreeSet<>(ORDER);
 
@@ -58,7 +59,8 @@ final class Round {
     }
   }
 
-  Round(Target target, Selection selection, Feeds feeds, List<Feed> owing) {
+  Round(Target target, Selection selection, Feeds feeds, Roots roots, List<Feed> owing) {
+    this.roots = roots;
     this.target = target;
     this.selection = selection;
     this.feeds = feeds;
@@ -394,6 +396,8 @@ final class Round {
             .mapToLong(lane -> Math.max(lane.gapPos(), openGapPos))
             .filter(gapPos -> gapPos > 0)
             .max(),
-        lanes.stream().map(Cursor::error).flatMap(Optional::stream).findFirst());
+        lanes.stream().map(Cursor::error).flatMap(Optional::stream).findFirst(),
+        roots.at(table, pos),
+        roots.lastUpTo(table, pos));
   }
 }

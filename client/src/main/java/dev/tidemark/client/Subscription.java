@@ -2,11 +2,13 @@ package dev.tidemark.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -41,6 +43,7 @@ public final class Subscription implements AutoCloseable {
   private final Selection selection;
   private final Progress progress;
   private final Schemas schemas = new Schemas();
+  private final Roots roots = new Roots();
   private final List<SchemaTally> tallies = new ArrayList<>();
   private final Placements placements;
   private final Feeds feeds;
@@ -90,7 +93,7 @@ public final class Subscription implements AutoCloseable {
     if (bookmark != null) {
       bookmark.requireFit(identity.id(), selection);
     }
-    progress = new Progress(identity.shards(), selection);
+    progress = new Progress(identity.shards(), selection, roots);
     placements = new Placements(selection, bookmark == null ? List.of() : bookmark.lanes.keySet());
     feeds = new Feeds(pipeline, topics, selection, schemas, bookmark);
     reached = bookmark == null ? SourcePosition.START : bookmark.place;
@@ -154,6 +157,14 @@ public final class Subscription implements AutoCloseable {
         .awaitedLanes()
         .forEach(lane -> reasons.put(lane.id().table(), lane.error().orElse("")));
     return reasons;
+  }
+
+  /**
+   * The tables that are partitions of these roots, or last were, whether or not it reads them. If
+   * it was opened with a root's name, this has every partition that there was at the last cut.
+   */
+  public Set<String> partitionsOf(Collection<String> rootNames) {
+    return roots.under(rootNames);
   }
 
   @Override
@@ -313,7 +324,7 @@ public final class Subscription implements AutoCloseable {
     awaited.keySet().retainAll(described);
     owing.forEach(feed -> feed.endsAt(ends.get(feed.partition)));
     finalEnds.beginRound();
-    round = new Round(target, selection, feeds, owing);
+    round = new Round(target, selection, feeds, roots, owing);
     target.shards().forEach(shard -> claims.put(shard, progress.schemas(shard)));
     reached = target.place();
   }
@@ -369,7 +380,10 @@ public final class Subscription implements AutoCloseable {
       if (record.has("last_report")) {
         progress.ended(record.object("last_report"));
         schemas.ended(record.object("last_report").objects("lanes").get(0));
-      } else if (selection.includes(record.text("table"))) {
+        return;
+      }
+      roots.described(record);
+      if (selection.includes(record.text("table"))) {
         schemas.add(record);
       }
     }

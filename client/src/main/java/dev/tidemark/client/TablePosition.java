@@ -13,6 +13,8 @@ import java.util.OptionalLong;
  * @param gapPos the end of the latest stretch of the source's log whose changes have no events. A
  *     repair brings their net effect.
  * @param error why the table has failed, or why a retired one may lack some or all of its rows
+ * @param root the table that it is a partition of at {@code pos}, or was when it was dropped
+ * @param lastRoot the same, or else the one that a table of this name was last detached from
  */
 public record TablePosition(
     long pos,
@@ -20,7 +22,19 @@ public record TablePosition(
     State state,
     Optional<Schema> schema,
     OptionalLong gapPos,
-    Optional<String> error) {
+    Optional<String> error,
+    Optional<Root> root,
+    Optional<Root> lastRoot) {
+  /** For a table that has never been a partition. */
+  public TablePosition(
+      long pos,
+      boolean exact,
+      State state,
+      Optional<Schema> schema,
+      OptionalLong gapPos,
+      Optional<String> error) {
+    this(pos, exact, state, schema, gapPos, error, Optional.empty(), Optional.empty());
+  }
 
   /**
    * The latest that the pipeline has said, but {@code RETIRED} only if it was so at the cut. Of a

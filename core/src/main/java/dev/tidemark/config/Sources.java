@@ -2,6 +2,7 @@ package dev.tidemark.config;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.blob.Blob;
+import dev.tidemark.source.JdbcAccess;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.SourceProvider;
@@ -28,6 +29,20 @@ public final class Sources {
    */
   public static Source open(Config config, Catalog catalog, Consumer<Blob.Piece> blobs) {
     return open(config.sourceOptions().with(config.gates().in(catalog), catalog::markKey, blobs));
+  }
+
+  /** Reads the URL of another database, which the user gave as this option. */
+  public static JdbcAccess jdbc(String option, String url, String pipeline) {
+    try {
+      return ServiceLoader.load(SourceProvider.class).stream()
+          .map(ServiceLoader.Provider::get)
+          .filter(provider -> provider.accepts(url))
+          .flatMap(provider -> provider.jdbc(url, pipeline).stream())
+          .findFirst()
+          .orElseThrow(() -> new IllegalArgumentException("it must begin with postgresql://"));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(option + ": " + e.getMessage());
+    }
   }
 
   private static Source open(SourceOptions options) {

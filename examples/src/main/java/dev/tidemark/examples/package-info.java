@@ -1,6 +1,6 @@
 /**
- * Two consumers to copy from. Each saves its bookmark in the same atomic step as the effects of the
- * changes before it, so a crash at any moment neither loses nor repeats one.
+ * Consumers to copy from. The fraud consumer saves its bookmark in the same atomic step as the
+ * effects of the changes before it, so a crash at any moment neither loses nor repeats one.
  */
 @NullMarked
 package dev.tidemark.examples;

@@ -6,19 +6,15 @@ import dev.tidemark.client.Batch;
 import dev.tidemark.client.Cut;
 import dev.tidemark.client.Subscription;
 import dev.tidemark.client.TablePosition;
-import dev.tidemark.local.JavaProcess;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestMirror;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +33,7 @@ class HistoryIT {
 
   private Rig rig;
   private PostgresServer server;
-  private JavaProcess mirror;
+  private TestMirror mirror;
 
   @Test
   void theManualPrintsTheRecipeThatIsTested() throws IOException {
@@ -60,10 +56,11 @@ class HistoryIT {
       rig = started;
       server = ((TestPostgres) rig.source()).server();
       createDays();
-      startMirror(List.of());
-      awaitInMirror("SELECT count(*) FROM day1", "100");
-      mirror.kill();
-      startMirror(List.of("--keep-dropped"));
+      mirror = new TestMirror(rig, "mirror");
+      mirror.start();
+      mirror.await("SELECT count(*) FROM day1", "100");
+      mirror.killAll();
+      mirror.start("--keep-dropped");
 
       // Each entry has the number of rows and the sum of their values.
       Map<String, String> expected = new TreeMap<>();
@@ -90,19 +87,23 @@ class HistoryIT {
       }
       assertThat(summary(late)).isEqualTo(expected);
 
-      awaitInMirror("SELECT count(*) FROM day4 WHERE n = 7 AND day = 44", "1");
-      awaitInMirror(
-          """
-          SELECT string_agg(format('%s=%s', name, total), ', ' ORDER BY name) FROM (
-            SELECT origin || ' ' || substr(name, 8) AS name, count(*) || ' ' || sum(n) AS total
-            FROM tidemark_mirror.history, json_populate_record(NULL::day1, cells) GROUP BY 1) totals
-          """,
-          new TreeMap<>(archived).toString().replaceAll("[{}]", ""));
-      awaitInMirror("SELECT count(*) FROM day2", "100");
+      mirror.await("SELECT count(*) FROM day4 WHERE n = 7 AND day = 44", "1");
+      for (Map.Entry<String, String> kept : archived.entrySet()) {
+        mirror.await(
+            """
+            SELECT count(*) || ' ' || sum(n) FROM scans s JOIN tidemark_mirror.dropped ON relation = s.tableoid
+            WHERE replace(origin || ' ' || name, 'public.', '') = '%s'
+            """
+                .formatted(kept.getKey()),
+            kept.getValue());
+      }
+      mirror.await("SELECT count(*) FROM scans WHERE done IS NULL", "600");
+      mirror.await("SELECT count(*) FROM day2", "100");
       rig.run("verify").succeeded();
+      mirror.verify().succeeded();
     } finally {
       if (mirror != null) {
-        mirror.kill();
+        mirror.killAll();
       }
     }
   }
@@ -158,8 +159,7 @@ class HistoryIT {
   }
 
   private void createDays() {
-    server.execute(
-        "CREATE DATABASE mirror", "CREATE TABLE scans (day int, n int) PARTITION BY LIST (day)");
+    server.execute("CREATE TABLE scans (day int, n int) PARTITION BY LIST (day)");
     for (int day = 1; day <= DAYS; day++) {
       server.execute(
           """
@@ -185,9 +185,9 @@ class HistoryIT {
 
     rig.run("pause", "public.day4").succeeded();
     rig.run("resnapshot", "--fresh", "public.day4").succeeded();
-    awaitInMirror("SELECT count(*) FROM day4", "0");
-    mirror.kill();
-    startMirror(List.of("--keep-dropped"));
+    mirror.await("SELECT state FROM tidemark_mirror.tables WHERE name = 'public.day4'", "copying");
+    mirror.killAll();
+    mirror.start("--keep-dropped");
     server.execute("DROP TABLE day4");
     rig.run("resume").succeeded();
     server.execute(
@@ -233,38 +233,6 @@ class HistoryIT {
       assertThat(count).isOne();
       values.computeIfAbsent(name, _ -> new ArrayList<>()).add((Long) ((Map<?, ?>) row).get("n"));
     });
-  }
-
-  private void startMirror(List<String> options) {
-    List<String> arguments = new ArrayList<>(options);
-    arguments.addAll(List.of(rig.bootstrap(), Rig.NAME, server.jdbcUrl("mirror")));
-    mirror =
-        JavaProcess.start(
-            rig.directory().resolve("mirror.log"),
-            List.of("-Xmx128m"),
-            Map.of(),
-            BillingMirror.class.getName(),
-            arguments);
-  }
-
-  private void awaitInMirror(String query, String expected) {
-    long deadline = System.nanoTime() + Programs.PATIENCE.toNanos();
-    while (!expected.equals(inMirror(query)) && deadline - System.nanoTime() > 0) {
-      Programs.sleep(Duration.ofMillis(200));
-    }
-    assertThat(inMirror(query)).as(query).isEqualTo(expected);
-  }
-
-  /** Or the error, as the mirror has no table at first. */
-  private String inMirror(String query) {
-    try (Connection connection = server.connect("mirror");
-        Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery(query)) {
-      result.next();
-      return String.valueOf(result.getString(1));
-    } catch (SQLException e) {
-      return e.toString();
-    }
   }
 
   private long lanes() {

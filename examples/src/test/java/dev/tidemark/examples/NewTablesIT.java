@@ -9,18 +9,13 @@ import dev.tidemark.client.Subscription;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
-import dev.tidemark.local.JavaProcess;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestMirror;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -76,33 +71,12 @@ class NewTablesIT {
   }
 
   private void assertTheMirrorForgetsADroppedTable(Rig rig) {
-    server.execute("CREATE DATABASE mirror");
-    JavaProcess mirror =
-        JavaProcess.start(
-            rig.directory().resolve("mirror.log"),
-            List.of("-Xmx128m"),
-            Map.of(),
-            BillingMirror.class.getName(),
-            List.of(rig.bootstrap(), Rig.NAME, server.jdbcUrl("mirror")));
-    try {
-      Programs.await("the mirror is whole", () -> isWholeWith(4));
+    String whole = "SELECT count(*) FROM tidemark_mirror.tables HAVING bool_and(exact)";
+    try (TestMirror mirror = new TestMirror(rig, "mirror")) {
+      mirror.start();
+      mirror.await(whole, "4");
       server.execute("DROP TABLE moved_0");
-      Programs.await("the mirror is whole without the table", () -> isWholeWith(3));
-    } finally {
-      mirror.kill();
-    }
-  }
-
-  private boolean isWholeWith(int tables) {
-    try (Connection connection = server.connect("mirror");
-        Statement statement = connection.createStatement();
-        ResultSet found =
-            statement.executeQuery(
-                "SELECT count(*), bool_and(exact) FROM tidemark_mirror.tables")) {
-      return found.next() && found.getInt(1) == tables && found.getBoolean(2);
-    } catch (SQLException e) {
-      assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("42P01");
-      return false;
+      mirror.await(whole, "3");
     }
   }
 

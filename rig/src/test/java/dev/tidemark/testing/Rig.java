@@ -174,12 +174,16 @@ public final class Rig implements AutoCloseable {
 
   /** Runs a {@code tidemark} command that takes {@code --config}, in this process. */
   public CommandResult run(String command, String... arguments) {
+    List<String> line = new ArrayList<>(List.of(command, "--config", configFile().toString()));
+    line.addAll(List.of(arguments));
+    return CommandResult.of(line);
+  }
+
+  /** A new file with the present {@link #config}. */
+  Path configFile() {
     try {
       Path file = Files.createTempFile(directory, "operator", ".toml");
-      Files.writeString(file, toml(source.url(), bootstrap(), directory));
-      List<String> line = new ArrayList<>(List.of(command, "--config", file.toString()));
-      line.addAll(List.of(arguments));
-      return CommandResult.of(line);
+      return Files.writeString(file, toml(source.url(), bootstrap(), directory));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -33,6 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       TailCommand.class,
       VerifyCommand.class,
+      MirrorCommand.class,
       ResnapshotCommand.class,
       NewEpochCommand.class,
       PauseCommand.class,

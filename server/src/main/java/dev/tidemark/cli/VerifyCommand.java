@@ -4,6 +4,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.control.Control;
 import dev.tidemark.copy.reader.RateCap;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.mirror.Target;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.status.Units;
@@ -11,6 +12,7 @@ import dev.tidemark.verify.BlobAudit;
 import dev.tidemark.verify.CapShare;
 import dev.tidemark.verify.Finding;
 import dev.tidemark.verify.LeftRowCounts;
+import dev.tidemark.verify.MirrorVerifier;
 import dev.tidemark.verify.SinkAudit;
 import dev.tidemark.verify.TopicHistory;
 import dev.tidemark.verify.Verifier;
@@ -20,8 +22,10 @@ import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.json.JsonMapper;
 
 @Command(
@@ -34,11 +38,19 @@ final class VerifyCommand implements Callable<Integer> {
   @Mixin private ConfigOption configOption;
   @Mixin private RequestOptions request;
 
+  @Option(
+      names = "--target",
+      paramLabel = "URL",
+      description = "Compare the database that tidemark mirror keeps, and not the topics.")
+  private @Nullable String targetUrl;
+
   @Override
   public Integer call() {
     Config config = configOption.loadRunning();
     List<Finding> findings;
     List<String> leftRows;
+    Target target =
+        targetUrl == null ? null : MirrorTarget.of("--target", targetUrl, config).target();
     BlobAudit blobs = new BlobAudit();
     try (Control control = new Control(config, blobs)) {
       // Verifying needs running nodes. Waiting for one mark to pass finds out early if there are
@@ -61,9 +73,17 @@ final class VerifyCommand implements Callable<Integer> {
               pace,
               config.node().spillDirectory());
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
-      Verifier verifier = new Verifier(access, request.timeout(), budgetBytes);
       List<Placement> chosen =
           request.tables().isEmpty() ? List.of() : control.tables(request.tables());
+      if (target != null) {
+        MirrorVerifier mirror = new MirrorVerifier(access, target, request.timeout(), budgetBytes);
+        return report(
+            request.tables().isEmpty()
+                ? mirror.verifyAll(config::includes)
+                : mirror.verify(chosen.stream().map(Placement::table).toList()),
+            List.of());
+      }
+      Verifier verifier = new Verifier(access, request.timeout(), budgetBytes);
       findings =
           request.tables().isEmpty()
               ? verifier.verifyAll(config::includes)
@@ -89,6 +109,11 @@ final class VerifyCommand implements Callable<Integer> {
               Stream.concat(history.lastReports(), lanes.get()),
               ended -> chosen.isEmpty() || chosen.stream().anyMatch(one -> areKin(one, ended)));
     }
+    return report(findings, leftRows);
+  }
+
+  /** Returns the exit code. */
+  private int report(List<Finding> findings, List<String> leftRows) {
     long exact = 0;
     long rows = 0;
     for (Finding finding : findings) {

@@ -1,9 +1,12 @@
 package dev.tidemark.status;
 
+import dev.tidemark.mirror.MirrorProgress;
+import dev.tidemark.mirror.TableStatus;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.node.Node;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /** Prometheus's text format. */
 final class Metrics {
@@ -62,6 +65,29 @@ final class Metrics {
         sample(1, "table", table.name(), "state", table.state());
       }
     }
+  }
+
+  void addMirror(MirrorProgress mirror, OptionalLong lagMillis) {
+    family("mirror_active", "Whether this mirror is the one that writes to the target.")
+        .sample(mirror.active() ? 1 : 0);
+    family("mirror_changes_total", "Changes stored, copied rows included.")
+        .sample(mirror.changes());
+    if (!mirror.active()) {
+      return;
+    }
+    lagMillis.ifPresent(millis ->
+        family("mirror_lag_seconds", "Age of the last cut that it has committed.")
+            .sample(millis / 1000.0));
+    family("mirror_exact_tables", "Tables that equal the source at that cut.")
+        .sample(mirror.tables().values().stream().filter(TableStatus::exact).count());
+    family("mirror_table_not_exact", "One series for each other table that it follows.");
+    mirror
+        .tables()
+        .forEach((name, table) -> {
+          if (!table.exact() && !table.retired()) {
+            sample(1, "table", name, "state", table.state());
+          }
+        });
   }
 
   /** Prometheus takes a name that ends in {@code _total} for a counter. */

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class StatusServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StatusServer.class);
   private static final String TEXT = "text/plain";
+  private static final String METRICS = TEXT + "; version=0.0.4";
 
   /** Longer than an election, or Kafka's own failover, takes. */
   private static final long MAX_SILENCE_MILLIS = 15_000;
@@ -35,6 +36,11 @@ public final class StatusServer implements AutoCloseable {
 
   /** Takes the port, so that its address is known. Requests wait until {@link #serve}. */
   public StatusServer(InetSocketAddress listen) {
+    this(listen, "node.listen");
+  }
+
+  /** {@code setting} is what the user would change to choose another port. */
+  public StatusServer(InetSocketAddress listen, String setting) {
     try {
       InetAddress host = InetAddress.getByName(listen.getHostString());
       String name =
@@ -45,8 +51,8 @@ public final class StatusServer implements AutoCloseable {
       url = "http://" + Addresses.format(name, server.getAddress().getPort()) + "/";
     } catch (IOException e) {
       throw new UncheckedIOException(
-          "cannot listen on %s (%s); change node.listen"
-              .formatted(Addresses.format(listen), e.getMessage()),
+          "cannot listen on %s (%s); change %s"
+              .formatted(Addresses.format(listen), e.getMessage(), setting),
           e);
     }
   }
@@ -59,6 +65,14 @@ public final class StatusServer implements AutoCloseable {
   public void serve(String pipeline, Supplier<Node.Health> node, Supplier<Status> status) {
     server.setExecutor(Thread::startVirtualThread);
     server.createContext("/", exchange -> send(exchange, answer(exchange, pipeline, node, status)));
+    server.start();
+  }
+
+  /** In place of {@link #serve}, for a process that is no node. */
+  public void serveMetrics(Supplier<String> metrics) {
+    server.setExecutor(Thread::startVirtualThread);
+    server.createContext(
+        "/metrics", exchange -> send(exchange, new Reply(200, METRICS, metrics.get())));
     server.start();
   }
 
@@ -75,8 +89,7 @@ public final class StatusServer implements AutoCloseable {
         case "/page.css" -> resource("page.css", "text/css");
         case "/page.js" -> resource("page.js", "text/javascript");
         case "/status.json" -> new Reply(200, "application/json", status.get().json());
-        case "/metrics" ->
-            new Reply(200, TEXT + "; version=0.0.4", metrics(pipeline, node.get(), status));
+        case "/metrics" -> new Reply(200, METRICS, metrics(pipeline, node.get(), status));
         case "/healthz" ->
             ailment(node.get())
                 .map(ailment -> new Reply(503, TEXT, ailment + "\n"))

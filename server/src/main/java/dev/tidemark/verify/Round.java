@@ -90,7 +90,7 @@ final class Round {
   }
 
   /** Every commit that the output held before this call has a lower id than the mark it writes. */
-  private static long awaitBarrier(Session session, Duration patience) {
+  static long awaitBarrier(Session session, Duration patience) {
     Control.present(session);
     long barrier = session.token().end();
     long deadlineNanos = System.nanoTime() + patience.toNanos();

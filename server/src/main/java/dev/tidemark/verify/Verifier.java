@@ -47,7 +47,10 @@ public final class Verifier {
   private static final int MAX_BUCKETS = 1024;
 
   /** Open transactions seldom matter, so only a round that follows a difference waits them out. */
-  private static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
+  static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
+
+  static final String OPEN_TRANSACTION =
+      "it seems to differ, but a transaction that is still open in the source may be why";
 
   private static final int MAX_TALLIES = 64;
   private static final Duration NAP = Duration.ofMillis(250);
@@ -245,7 +248,7 @@ public final class Verifier {
     }
     if (table.buckets == 0) {
       long rows = lanes.stream().mapToLong(lane -> lane.digest().rows()).sum();
-      table.buckets = Math.clamp(rows / ROWS_PER_BUCKET, 1, MAX_BUCKETS);
+      table.buckets = bucketsFor(rows);
     }
     Capture capture =
         new Capture(shape, table.placement, requireNonNull(lanes.getFirst().settings()), List.of());
@@ -283,6 +286,10 @@ public final class Verifier {
         lane.digest().alterations());
   }
 
+  static int bucketsFor(long rows) {
+    return Math.clamp(rows / ROWS_PER_BUCKET, 1, MAX_BUCKETS);
+  }
+
   private void judge(TableAudit audit, long barrier, boolean waitedInFull) {
     TableName name = audit.placement().table();
     Open table = requireNonNull(open.get(name));
@@ -311,10 +318,7 @@ public final class Verifier {
       }
       conclude(audit.balance().differences(audit.flaws()));
     } else if (waitedInFull && !audit.sawAllBelow(barrier)) {
-      conclude(
-          new Finding.Unverified(
-              name,
-              "it seems to differ, but a transaction that is still open in the source may be why"));
+      conclude(new Finding.Unverified(name, OPEN_TRANSACTION));
     } else {
       table.suspects.addAll(unequal);
     }

@@ -1,8 +1,12 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.source.JdbcAccess;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.SourceProvider;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.PostgresUrl;
+import java.util.Optional;
 
 /** Offers {@link PostgresSource} for its URLs. */
 public final class PostgresProvider implements SourceProvider {
@@ -14,5 +18,13 @@ public final class PostgresProvider implements SourceProvider {
   @Override
   public Source open(SourceOptions options) {
     return new PostgresSource(options);
+  }
+
+  @Override
+  public Optional<JdbcAccess> jdbc(String url, String pipeline) {
+    PostgresUrl parsed = new PostgresUrl(url);
+    return Optional.of(
+        new JdbcAccess(
+            parsed.address(), parsed.jdbcUrl(), parsed.properties(), Names.of(pipeline).object()));
   }
 }

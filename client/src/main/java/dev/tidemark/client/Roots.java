@@ -1,0 +1,81 @@
+package dev.tidemark.client;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The root of every table over time, whether or not it is selected. The schemas topic tells of each
+ * attach and detach. A report only has the root that a table had when it was placed, and stands in
+ * for a table that has not been started, or that a release before 0.8.0 described.
+ */
+final class Roots {
+  private record Version(long pos, Optional<Root> root) {}
+
+  private final Map<String, Deque<Version>> newestFirst = new HashMap<>();
+  private final Map<String, Root> placed = new HashMap<>();
+
+  /** Takes a record of the schemas topic. One lane speaks for all, so that they are in order. */
+  void described(Json schema) {
+    if (!schema.has("parents") || schema.number("lane") != 0) {
+      return;
+    }
+    Version version = new Version(schema.number("pos"), top(schema));
+    Deque<Version> versions =
+        newestFirst.computeIfAbsent(schema.text("table"), unused -> new ArrayDeque<>(1));
+    Version last = versions.peekFirst();
+    if (last == null || !last.root.equals(version.root) || last.pos > version.pos) {
+      versions.addFirst(version);
+    }
+  }
+
+  /** Takes a lane of a report. */
+  void reported(Json lane) {
+    if (lane.has("parents")) {
+      top(lane).ifPresent(root -> placed.put(lane.text("table"), root));
+    }
+  }
+
+  Optional<Root> at(String table, long pos) {
+    return versions(table).stream()
+        .filter(version -> version.pos <= pos)
+        .findFirst()
+        .map(Version::root)
+        .orElseGet(() -> Optional.ofNullable(placed.get(table)));
+  }
+
+  /** The last that a table of this name has had, up to this position. */
+  Optional<Root> lastUpTo(String table, long pos) {
+    return versions(table).stream()
+        .filter(version -> version.pos <= pos)
+        .flatMap(version -> version.root.stream())
+        .findFirst()
+        .or(() -> Optional.ofNullable(placed.get(table)));
+  }
+
+  /** The tables whose last root is one of these. */
+  Set<String> under(Collection<String> roots) {
+    Set<String> tables = new HashSet<>(newestFirst.keySet());
+    tables.addAll(placed.keySet());
+    tables.removeIf(table ->
+        lastUpTo(table, Long.MAX_VALUE).filter(root -> roots.contains(root.table())).isEmpty());
+    return tables;
+  }
+
+  private Collection<Version> versions(String table) {
+    Deque<Version> versions = newestFirst.get(table);
+    return versions == null ? List.of() : versions;
+  }
+
+  private static Optional<Root> top(Json json) {
+    return json.objects("parents").stream()
+        .reduce((nearer, higher) -> higher)
+        .map(parent -> new Root(parent.text("schema"), parent.text("name")));
+  }
+}

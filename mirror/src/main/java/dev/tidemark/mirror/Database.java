@@ -1,0 +1,153 @@
+package dev.tidemark.mirror;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** One connection to the target. Any call may throw {@link MirrorException}. */
+final class Database implements AutoCloseable {
+  private static final int OLDEST_VERSION = 14;
+
+  /** Values are text that was made under these, whatever the target's own settings are. */
+  static final String VALUE_SETTINGS =
+      "SET DateStyle = ISO SET TimeZone = 'UTC' SET IntervalStyle = postgres SET lc_monetary = 'C'"
+          + " SET bytea_output = hex SET extra_float_digits = 3";
+
+  /** A table's statistics may be absent or stale, and each search has an index made for it. */
+  private static final String SESSION_SETTINGS =
+      """
+      SET search_path = pg_catalog; SET array_nulls = on; SET xmloption = content;
+      SET row_security = off; SET statement_timeout = 0; SET work_mem = '64MB'; SET jit = off;
+      SET enable_seqscan = off; SET enable_bitmapscan = off; SET plan_cache_mode = force_generic_plan;
+      SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
+      SET default_transaction_isolation = 'read committed'; SET quote_all_identifiers = off
+      """;
+
+  interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  interface Call<T> {
+    T call() throws SQLException;
+  }
+
+  private final Connection connection;
+
+  Database(Target target) {
+    Properties properties = new Properties();
+    properties.setProperty("ApplicationName", "tidemark mirror");
+    properties.setProperty("tcpKeepAlive", "true");
+    properties.setProperty("targetServerType", "primary");
+    properties.putAll(target.login());
+    connection = unchecked(() -> DriverManager.getConnection(target.jdbcUrl(), properties));
+    try {
+      if (unchecked(() -> connection.getMetaData().getDatabaseMajorVersion()) < OLDEST_VERSION) {
+        throw new MirrorException("the target must be PostgreSQL " + OLDEST_VERSION + " or later");
+      }
+      run(VALUE_SETTINGS.replace(" SET", "; SET") + "; " + SESSION_SETTINGS);
+      unchecked(() -> {
+        connection.setAutoCommit(false);
+        return true;
+      });
+    } catch (MirrorException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Returns how many rows it changed. */
+  long run(String sql, @Nullable Object... values) {
+    return unchecked(() -> {
+      try (PreparedStatement statement = prepare(sql, values)) {
+        statement.execute();
+        return statement.getLargeUpdateCount();
+      }
+    });
+  }
+
+  <T> List<T> list(RowReader<T> reader, String sql, @Nullable Object... values) {
+    return unchecked(() -> {
+      List<T> found = new ArrayList<>();
+      try (PreparedStatement statement = prepare(sql, values);
+          ResultSet rows = statement.executeQuery()) {
+        while (rows.next()) {
+          found.add(reader.read(rows));
+        }
+      }
+      return found;
+    });
+  }
+
+  List<String> texts(String sql, @Nullable Object... values) {
+    return list(row -> row.getString(1), sql, values);
+  }
+
+  long number(String sql, @Nullable Object... values) {
+    return list(row -> row.getLong(1), sql, values).getFirst();
+  }
+
+  boolean holds(String condition, @Nullable Object... values) {
+    return list(row -> row.getBoolean(1), "SELECT " + condition, values).getFirst();
+  }
+
+  /** Undoes the work if it fails, and returns why, unless the connection has ended. */
+  Optional<MirrorException> attempt(Runnable work) {
+    run("SAVEPOINT attempt");
+    try {
+      work.run();
+      run("RELEASE attempt");
+      return Optional.empty();
+    } catch (MirrorException e) {
+      if (e.endsTheConnection()) {
+        throw e;
+      }
+      run("ROLLBACK TO attempt; RELEASE attempt");
+      return Optional.of(e);
+    }
+  }
+
+  CopyManager copying() {
+    return unchecked(() -> connection.unwrap(PGConnection.class).getCopyAPI());
+  }
+
+  void commit() {
+    unchecked(() -> {
+      connection.commit();
+      return true;
+    });
+  }
+
+  /** What has not been committed is lost. */
+  @Override
+  public void close() {
+    unchecked(() -> {
+      connection.close();
+      return true;
+    });
+  }
+
+  static <T> T unchecked(Call<T> call) {
+    try {
+      return call.call();
+    } catch (SQLException e) {
+      throw new MirrorException(e);
+    }
+  }
+
+  private PreparedStatement prepare(String sql, @Nullable Object... values) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    for (int index = 0; index < values.length; index++) {
+      statement.setObject(index + 1, values[index]);
+    }
+    return statement;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.tidemark.mirror;
+
+import dev.tidemark.client.Blobs;
+import dev.tidemark.client.Subscription;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Runs a mirror: it connects, waits for its turn, and starts again from the target after a fault.
+ */
+public final class Mirror {
+  /** The advisory lock of the mirror whose turn it is. It spells "tidemirr". */
+  static final long LOCK = 0x746964656d697272L;
+
+  private static final Duration REST = Duration.ofSeconds(1);
+
+  /**
+   * A mirror that is frozen or cut off loses its connection, and with it its turn. A lock that it
+   * waits for would hold up every later reader, so it soon gives up and tries again.
+   */
+  private static final String LIMITS =
+      """
+      SET idle_session_timeout = '60s'; SET idle_in_transaction_session_timeout = '60s';
+      SET lock_timeout = '3s'
+      """;
+
+  private final MirrorOptions options;
+  private final Consumer<String> log;
+  private volatile MirrorProgress progress = MirrorProgress.NONE;
+  private String lastComplaint = "";
+
+  /** {@code log} is given a sentence for each thing that an operator should know. */
+  public Mirror(MirrorOptions options, Consumer<String> log) {
+    this.options = options;
+    this.log = log;
+  }
+
+  /** For any thread. */
+  public MirrorProgress progress() {
+    return progress;
+  }
+
+  /** Ends only by an exception, for something that waiting would not mend. */
+  public void run() throws InterruptedException {
+    try (Database database = new Database(options.target())) {
+      refuseAnUnfitTarget(database);
+    }
+    // Nothing is made in the target for a pipeline that does not exist.
+    Subscription.to(options.pipeline(), options.kafka()).open().close();
+    try (Blobs blobs = Blobs.of(options.pipeline(), options.kafka())) {
+      while (true) {
+        try (Database database = new Database(options.target())) {
+          follow(database, blobs);
+        } catch (MirrorException e) {
+          if (!e.endsTheConnection() && !e.isOverALock()) {
+            throw e;
+          }
+          progress = progress.withActive(false);
+          complain("Waiting for the target: " + e.getMessage());
+          Thread.sleep(REST);
+        }
+      }
+    }
+  }
+
+  private void refuseAnUnfitTarget(Database database) {
+    if (database.holds("to_regnamespace(?) IS NOT NULL", Sql.quote(options.sourceSchema()))) {
+      throw new MirrorException(
+          "%s has the schema %s, so it is the pipeline's source or a copy of it; use another database"
+              .formatted(options.target(), options.sourceSchema()));
+    }
+    if (database.holds("current_setting('server_encoding') NOT IN ('UTF8', 'SQL_ASCII')")) {
+      throw new MirrorException("the target's encoding must be UTF8, which can hold any value");
+    }
+    new Records(database).exist(options.pipeline());
+  }
+
+  /** Returns if the target's tables have to be looked at afresh. */
+  private void follow(Database database, Blobs blobs) throws InterruptedException {
+    awaitTurn(database);
+    refuseAnUnfitTarget(database);
+    Records records = new Records(database);
+    if (!records.exist(options.pipeline())) {
+      records.create(options.pipeline());
+    }
+    Workshop shop =
+        new Workshop(database, records, new Types(database), new CopyWriter(database, blobs::copy));
+    Applier applier = new Applier(options, shop, log);
+    try (ParcelReader reader =
+        new ParcelReader(options, applier.partitions(), records.bookmark(), log)) {
+      progress = progress.withActive(true);
+      while (true) {
+        Optional<Parcel> parcel = reader.next();
+        if (parcel.isEmpty()) {
+          showLife(database);
+        } else if (applier.apply(parcel.get())) {
+          progress = progress.after(parcel.get(), applier.statuses());
+          lastComplaint = "";
+        } else {
+          return;
+        }
+      }
+    }
+  }
+
+  /** The lock goes with the connection, so a mirror that has lost it can commit nothing more. */
+  private void awaitTurn(Database database) throws InterruptedException {
+    database.run(LIMITS);
+    // The statement of a mirror that was killed would otherwise run to its end. Not every system
+    // has it.
+    database.attempt(() -> database.run("SET client_connection_check_interval = '1s'"));
+    while (!database.holds("pg_try_advisory_lock(?)", LOCK)) {
+      database.commit();
+      complain("Another mirror is writing to the target. This one takes over when that stops.");
+      Thread.sleep(REST);
+    }
+  }
+
+  private static void showLife(Database database) {
+    database.run("SELECT 1");
+    database.commit();
+  }
+
+  private void complain(String sentence) {
+    if (!sentence.equals(lastComplaint)) {
+      log.accept(sentence);
+    }
+    lastComplaint = sentence;
+  }
+}

@@ -1,0 +1,175 @@
+package dev.tidemark.mirror;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.client.Change;
+import dev.tidemark.client.Schema;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the changes of one name, and stores them where no reader sees them. */
+final class MirrorTable {
+  /** A lane's rows in memory, with the schema that they came with. */
+  private record Buffer(Schema schema, BufferedRows rows, boolean loads) {}
+
+  final String name;
+  Holdings holdings;
+  TableStatus status;
+
+  /** After a refusal by the target, when it is worth another try. */
+  long retryNanos = System.nanoTime();
+
+  private final Workshop shop;
+  private final Map<Integer, Buffer> buffers = new HashMap<>();
+  private @Nullable Schema lastSchema;
+  private @Nullable Layout lastLayout;
+
+  MirrorTable(Workshop shop, String name, Holdings holdings, TableStatus status) {
+    this.shop = shop;
+    this.name = name;
+    this.holdings = holdings;
+    this.status = status;
+  }
+
+  /** For a change that has rows. */
+  @SuppressWarnings("ReferenceEquality") // A record for each row is too often to compare columns.
+  void take(Change change) {
+    Buffer buffer = buffers.get(change.lane());
+    if (buffer == null || buffer.schema != change.schema()) {
+      buffer = begin(change.lane(), change.schema(), buffer);
+    }
+    if (change.before() != null) {
+      buffer.rows.add(change.before(), -change.count());
+    }
+    if (change.after() != null && buffer.loads && change.op() == Change.Op.READ) {
+      buffer.rows.load(change.after(), change.count());
+    } else if (change.after() != null) {
+      buffer.rows.add(change.after(), change.count());
+    }
+  }
+
+  void alter(Change change) {
+    store(change.lane());
+    Layout layout = layoutOf(change.schema());
+    holdings
+        .open(change.lane())
+        .ifPresent(rows ->
+            holdings =
+                holdings.replace(rows, rows.altered(requireNonNull(change.alteration()), layout)));
+  }
+
+  void truncate(Change change, boolean keepsRows) {
+    if (keepsRows) {
+      store(change.lane());
+      LaneRows.End end = new LaneRows.End(change.origin(), change.pos());
+      holdings
+          .open(change.lane())
+          .ifPresent(rows -> holdings = holdings.replace(rows, rows.ended(end)));
+    } else {
+      buffers.remove(change.lane());
+      discard(rows -> rows.lane() == change.lane() && rows.end() == null);
+    }
+  }
+
+  /** A visible table keeps the rows until its next exact cut. */
+  void discard(Predicate<LaneRows> unwanted) {
+    List<LaneRows> gone = holdings.lanes().stream().filter(unwanted).toList();
+    for (LaneRows rows : gone) {
+      PendingRows.drop(shop.database(), rows);
+      holdings = holdings.replace(rows, null);
+    }
+    Storage storage = holdings.storage();
+    if (storage != null && storage.hidden() && gone.stream().anyMatch(LaneRows::stored)) {
+      StoredTable table = new StoredTable(shop, storage);
+      List<Integer> left =
+          holdings.lanes().stream().filter(LaneRows::stored).map(LaneRows::lane).toList();
+      if (left.isEmpty() && Ddl.drop(table)) {
+        holdings = holdings.with(null);
+      } else {
+        table.emptyAllBut(left);
+      }
+    }
+  }
+
+  /** Empties the memory into the target. */
+  void store() {
+    List.copyOf(buffers.keySet()).forEach(this::store);
+  }
+
+  Collection<BufferedRows> buffered() {
+    return buffers.values().stream().map(Buffer::rows).toList();
+  }
+
+  /** Call once they have been applied. */
+  void forgetBuffered() {
+    buffers.clear();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  Layout layoutOf(Schema schema) {
+    if (lastLayout == null || schema != lastSchema) {
+      lastLayout = Layout.of(schema, shop.types());
+      lastSchema = schema;
+    }
+    return lastLayout;
+  }
+
+  private Buffer begin(int lane, Schema schema, @Nullable Buffer former) {
+    Layout layout = layoutOf(schema);
+    LaneRows rows = holdings.open(lane).orElse(null);
+    if (rows == null) {
+      boolean stored = joinsTheLoad(lane, schema, layout);
+      holdings = holdings.replace(null, LaneRows.of(lane, layout, stored));
+    } else if (!rows.layout().equals(layout)) {
+      store(lane);
+      LaneRows stored = holdings.open(lane).orElseThrow();
+      holdings = holdings.replace(stored, stored.under(layout));
+    }
+    boolean goesOn = former != null && buffers.containsKey(lane);
+    Buffer buffer =
+        new Buffer(
+            schema,
+            goesOn ? requireNonNull(former).rows : new BufferedRows(lane),
+            loads(holdings.open(lane).orElseThrow()));
+    buffers.put(lane, buffer);
+    return buffer;
+  }
+
+  private boolean joinsTheLoad(int lane, Schema schema, Layout layout) {
+    Storage storage = holdings.storage();
+    if (storage == null) {
+      holdings =
+          holdings.with(StoredTable.createHidden(shop, schema.schemaName(), layout).storage());
+      return true;
+    }
+    return storage.hidden()
+        && storage.layout().equals(layout)
+        && holdings.lanes().stream()
+            .noneMatch(other -> other.stored() && (other.lane() == lane || other.end() != null));
+  }
+
+  /** Whether its new rows go straight into the stored table. */
+  private boolean loads(LaneRows rows) {
+    Storage storage = holdings.storage();
+    return storage != null && storage.hidden() && rows.stored() && rows.fits(storage.layout());
+  }
+
+  private void store(int lane) {
+    Buffer buffer = buffers.remove(lane);
+    if (buffer == null) {
+      return;
+    }
+    LaneRows rows = holdings.open(lane).orElseThrow();
+    LaneRows next = PendingRows.append(shop, rows, buffer.rows.removed());
+    if (buffer.loads) {
+      buffer.rows.addTo(new StoredTable(shop, requireNonNull(holdings.storage())));
+    } else {
+      next = PendingRows.append(shop, next, buffer.rows.added());
+    }
+    holdings = next.equals(rows) ? holdings : holdings.replace(rows, next);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tidemark.mirror;
+
+import dev.tidemark.client.Batch;
+import dev.tidemark.client.Bookmark;
+import dev.tidemark.client.Change;
+import dev.tidemark.client.Cut;
+import dev.tidemark.client.Subscription;
+import dev.tidemark.client.SubscriptionBuilder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and decodes the next parcel on a thread of its own, while the last one is being written.
+ */
+final class ParcelReader implements AutoCloseable {
+  private static final Duration WAIT = Duration.ofMillis(500);
+
+  /** Two parcels are in memory at a time, beside about 100 MB that the client may hold. */
+  private static final long PARCEL_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12);
+
+  private static final int CELL_BYTES = 96;
+
+  private final MirrorOptions options;
+  private final Consumer<String> log;
+  private final BlockingQueue<Parcel> parcels = new SynchronousQueue<>();
+  private final Thread thread;
+  private volatile @Nullable Throwable failure;
+  private volatile boolean closed;
+
+  /** The names that were asked for, and the partitions that have been found under them. */
+  private final Set<String> names;
+
+  private Map<String, String> parked = Map.of();
+  private boolean kafkaAnswers = true;
+
+  /** {@code partitions} are those that the mirror has under the names that it is asked for. */
+  ParcelReader(
+      MirrorOptions options,
+      Set<String> partitions,
+      Optional<Bookmark> saved,
+      Consumer<String> log) {
+    this.options = options;
+    this.log = log;
+    names = new HashSet<>(options.tables());
+    names.addAll(partitions);
+    thread = Thread.ofPlatform().name("mirror-reader").daemon().start(() -> run(saved));
+  }
+
+  /** Empty after a short wait. Throws what the subscription has thrown. */
+  Optional<Parcel> next() throws InterruptedException {
+    Parcel parcel = parcels.poll(WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    Throwable thrown = failure;
+    if (thrown != null) {
+      throw thrown instanceof RuntimeException known ? known : new IllegalStateException(thrown);
+    }
+    return Optional.ofNullable(parcel);
+  }
+
+  private void run(Optional<Bookmark> saved) {
+    Optional<Bookmark> bookmark = saved;
+    while (!closed) {
+      SubscriptionBuilder wanted =
+          Subscription.to(options.pipeline(), options.kafka()).tables(names);
+      bookmark.ifPresent(wanted::resumeFrom);
+      try (Subscription subscription =
+          (options.keepsDropped() ? wanted.history() : wanted).open()) {
+        readUntilThereAreMoreNames(subscription);
+        bookmark = Optional.of(subscription.bookmark());
+      } catch (RetriableException e) {
+        noteSilence(e);
+      } catch (InterruptedException | RuntimeException | Error e) {
+        failure = e;
+        return;
+      }
+    }
+  }
+
+  private void readUntilThereAreMoreNames(Subscription subscription) throws InterruptedException {
+    List<Change> changes = new ArrayList<>();
+    long bytes = 0;
+    boolean grew = false;
+    while (!closed && !grew) {
+      Batch batch = poll(subscription);
+      changes.addAll(batch.changes());
+      for (Change change : batch.changes()) {
+        bytes += CELL_BYTES + weigh(change.before()) + weigh(change.after());
+      }
+      // A cut that lacks a partition may have half of a row's move.
+      Cut cut = batch.cut().orElse(null);
+      grew =
+          cut != null
+              && !names.isEmpty()
+              && names.addAll(subscription.partitionsOf(options.tables()));
+      if (cut != null || bytes >= PARCEL_BYTES) {
+        parcels.put(new Parcel(changes, grew ? null : cut, subscription.bookmark()));
+        changes = new ArrayList<>();
+        bytes = 0;
+      }
+    }
+  }
+
+  private Batch poll(Subscription subscription) {
+    try {
+      Batch batch = subscription.poll(WAIT);
+      kafkaAnswers |= batch.cut().isPresent();
+      if (!subscription.heldUpBy().keySet().equals(parked.keySet())) {
+        parked = subscription.heldUpBy();
+        parked.forEach((table, why) -> log.accept("All tables wait for " + table + ": " + why));
+      }
+      return batch;
+    } catch (RetriableException e) {
+      noteSilence(e);
+      return new Batch(List.of(), Optional.empty());
+    }
+  }
+
+  private void noteSilence(RetriableException cause) {
+    if (kafkaAnswers) {
+      log.accept("Waiting for Kafka: " + cause.getMessage());
+    }
+    kafkaAnswers = false;
+  }
+
+  private static long weigh(@Nullable Map<String, Object> row) {
+    long bytes = 0;
+    for (Object cell : row == null ? List.of() : row.values()) {
+      bytes += CELL_BYTES + (cell instanceof String text ? text.length() : 0);
+    }
+    return bytes;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tidemark.mirror;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * How a stored table's columns become others.
+ *
+ * @param names the new name of each column that stays. The rest are dropped.
+ * @param fills by new name, what the table's rows have in a column that is added, unless NULL
+ */
+record Reshaping(Map<String, String> names, Map<String, String> fills) {
+
+  /** As the alters say that a lane of the stored table has had. */
+  static Reshaping of(Layout from, LaneRows lane, Layout to) {
+    Map<String, String> names = new HashMap<>();
+    Map<String, String> fills = new HashMap<>();
+    List<String> wanted = to.names();
+    for (int at = 0; at < lane.slots().size(); at++) {
+      LaneRows.Slot slot = lane.slots().get(at);
+      if (slot.name() == null || !wanted.contains(slot.name())) {
+        continue;
+      }
+      if (at < from.columns().size()) {
+        names.put(from.columns().get(at).name(), slot.name());
+      } else if (slot.fill() != null) {
+        fills.put(slot.name(), slot.fill());
+      }
+    }
+    from.laneColumn().ifPresent(old -> to.laneColumn().ifPresent(next -> names.put(old, next)));
+    return new Reshaping(names, fills);
+  }
+
+  /**
+   * By id, and else by name. It is for tables whose rows do not depend on it, and saves what users
+   * have built on their columns.
+   */
+  static Reshaping guessed(Layout from, Layout to) {
+    Map<String, String> names = new HashMap<>();
+    for (Layout.Column old : from.storedColumns()) {
+      boolean hasId = old.id() != 0 && from.identity().equals(to.identity());
+      Optional<Layout.Column> next =
+          hasId
+              ? to.columns().stream().filter(column -> column.id() == old.id()).findFirst()
+              : to.column(old.name());
+      next.ifPresent(column -> names.put(old.name(), column.name()));
+    }
+    return new Reshaping(names, Map.of());
+  }
+
+  /**
+   * What a partition's reshaping means for its root, or for a partition that was dropped. A column
+   * that the source has rewritten is dropped and added in the partition, but here it stays.
+   */
+  Reshaping forKin(Layout leafFrom, Layout leafTo, Layout kin, Layout to) {
+    Map<String, String> own = new HashMap<>(guessed(leafFrom, leafTo).names);
+    own.values().removeAll(names.values());
+    own.putAll(names);
+    own.keySet().retainAll(kin.names());
+    for (String name : kin.names()) {
+      if (!leafFrom.names().contains(name) && !own.containsValue(name)) {
+        own.put(name, name);
+      }
+    }
+    own.values().retainAll(leafTo.names());
+    kin.laneColumn().ifPresent(old -> to.laneColumn().ifPresent(next -> own.put(old, next)));
+    return new Reshaping(own, fills);
+  }
+
+  boolean keepsAllOf(Layout from) {
+    return from.names().stream().allMatch(name -> name.equals(names.get(name)));
+  }
+
+  /** What is left of a layout once columns have been dropped and renamed. */
+  Layout remainderOf(Layout from) {
+    return new Layout(
+        from.identity(),
+        from.columns().stream()
+            .filter(column -> names.containsKey(column.name()))
+            .map(column -> new Layout.Column(column.id(), nameOf(column.name()), column.type()))
+            .toList(),
+        renamed(from.key()),
+        from.laneColumn().filter(names::containsKey).isPresent() ? from.lanes() : 1);
+  }
+
+  /** Empty unless all of them stay. */
+  List<String> renamed(List<String> columns) {
+    return names.keySet().containsAll(columns)
+        ? columns.stream().map(this::nameOf).toList()
+        : List.of();
+  }
+
+  String nameOf(String column) {
+    return names.getOrDefault(column, column);
+  }
+}

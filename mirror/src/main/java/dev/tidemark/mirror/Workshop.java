@@ -1,0 +1,4 @@
+package dev.tidemark.mirror;
+
+/** What the tables of one connection share. */
+record Workshop(Database database, Records records, Types types, CopyWriter writer) {}
