@@ -208,8 +208,24 @@ final class Feeds {
         Stream.concat(cursors.keySet().stream(), savedLanes.keySet().stream())
             .filter(lane -> lane.isBefore(latest))
             .toList();
-    others.forEach(this::leave);
-    left.addAll(others);
+    for (LaneId lane : others) {
+      leave(lane);
+      if (hasBegunElsewhere(lane, target)) {
+        savedLanes.remove(lane);
+      } else {
+        left.add(lane);
+      }
+    }
+  }
+
+  /** A bookmark of history keeps a former lane, whose rows went before the later lanes' came. */
+  private boolean hasBegunElsewhere(LaneId former, Target target) {
+    return target.laneReports().stream()
+        .filter(lane -> lane.id().table().equals(former.table()))
+        .anyMatch(lane -> {
+          Cursor.Saved saved = savedLanes.get(lane.id());
+          return saved != null && saved.seq() > lane.baseSeq();
+        });
   }
 
   /** A table that a restored Kafka has forgotten may begin again with fewer lanes. */

@@ -188,6 +188,19 @@ class HistoryTest {
     assertThat(rows()).containsExactly("DROPPED 2");
   }
 
+  @Test
+  void aBookmarkOfHistoryEmptiesNoMovedTableWhenRowsAreReadFromIt() {
+    table.truncate(0, "dropped");
+    Table detached = detachAndCopy();
+    catchUp();
+    script.changes.clear();
+
+    detached.insert(3);
+    script.resume(Script.wanted());
+    catchUp();
+    assertThat(script.values()).containsExactly(3L);
+  }
+
   /** The client of 0.7.0 left such bookmarks while it stayed on kept rows. */
   @Test
   void aBookmarkThatHasPassedOverALaterPlacementStillGetsIt() {
