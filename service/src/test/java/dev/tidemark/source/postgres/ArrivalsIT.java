@@ -191,6 +191,9 @@ class ArrivalsIT {
   })
   void aNewTablesSchemaCountsAsItStandsAfterBothCommits(
       String schema, String ddl, boolean first, int changes) {
+    if (ddl.contains("RENAME")) {
+      TestDatabase.assumeASchemaCanBeRenamedBesideANewTable(SERVER);
+    }
     run(BY_DEFAULT, "CREATE SCHEMA " + schema, "GRANT USAGE ON SCHEMA " + schema + " TO @");
     TestDatabase.Client maker = another().execute("BEGIN", "CREATE TABLE " + schema + ".t (n int)");
 

@@ -123,6 +123,19 @@ final class TestDatabase implements AutoCloseable {
     return name;
   }
 
+  /** Skips the test on a server, such as 15.20, that makes that wait by itself. */
+  static void assumeASchemaCanBeRenamedBesideANewTable(PostgresServer server) {
+    try (Client client = new Client(server.connect())) {
+      client.execute("BEGIN", "CREATE SCHEMA probe", "ALTER SCHEMA probe RENAME TO probed");
+      String locks =
+          "SELECT count(*) FROM pg_locks WHERE classid = 'pg_namespace'::regclass"
+              + " AND mode = 'AccessExclusiveLock' AND pid = pg_backend_pid()";
+      assumeThat(client.query(locks)).as("the locks of a schema's rename").isEqualTo("0");
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   void forgetLog() {
     log = null;
   }

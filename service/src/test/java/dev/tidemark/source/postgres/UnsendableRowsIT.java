@@ -54,6 +54,16 @@ class UnsendableRowsIT {
   }
 
   @Test
+  void aRowWhoseTextPassesOneGigabyteCostsOnlyItsTable() {
+    database.execute("CREATE TABLE big (document bytea)");
+
+    commit(good("a"), "INSERT INTO big VALUES (repeat('x', 540000000)::bytea)", good("b"));
+
+    assertThat(changed()).containsExactly("a", "b");
+    assertThat(withGaps("big", "a", "b")).containsExactly("big");
+  }
+
+  @Test
   void anyNumberOfTablesMayFail() {
     String[] tables = IntStream.range(0, 9).mapToObj(n -> "u" + n).toArray(String[]::new);
     create(tables);
