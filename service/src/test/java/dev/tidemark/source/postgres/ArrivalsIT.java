@@ -192,7 +192,7 @@ class ArrivalsIT {
   void aNewTablesSchemaCountsAsItStandsAfterBothCommits(
       String schema, String ddl, boolean first, int changes) {
     if (ddl.contains("RENAME")) {
-      TestDatabase.assumeASchemaCanBeRenamedBesideANewTable(SERVER);
+      TestDatabase.assumeDdlMayOverlapWithNewDependants(SERVER);
     }
     run(BY_DEFAULT, "CREATE SCHEMA " + schema, "GRANT USAGE ON SCHEMA " + schema + " TO @");
     TestDatabase.Client maker = another().execute("BEGIN", "CREATE TABLE " + schema + ".t (n int)");

@@ -193,6 +193,9 @@ class OverlappingDdlIT {
           """)
   void aTypeThatIsChangedBeforeItsJoiningCommitsIsNotMissed(
       boolean changes, String join, String change) {
+    if (!change.contains("VALUE")) {
+      TestDatabase.assumeDdlMayOverlapWithNewDependants(SERVER);
+    }
     Client joining = database.client().execute("BEGIN", join);
     Client changing = database.client().execute("BEGIN", change);
 
@@ -230,6 +233,7 @@ class OverlappingDdlIT {
 
   @Test
   void aRowTypeThatIsChangedThroughANewParentIsNotMissed() {
+    TestDatabase.assumeDdlMayOverlapWithNewDependants(SERVER);
     Client joining = database.client().execute("BEGIN", "ALTER TABLE t ADD r template[]");
     database.execute(
         "BEGIN; CREATE TABLE p (); ALTER TABLE template INHERIT p; ALTER TABLE p ADD y int; COMMIT");
@@ -252,6 +256,7 @@ class OverlappingDdlIT {
 
   @Test
   void aTableIsNotStartedWhileACompositeOfItsIsBeingChanged() {
+    TestDatabase.assumeDdlMayOverlapWithNewDependants(SERVER);
     Client creating =
         database
             .client()

@@ -123,8 +123,11 @@ final class TestDatabase implements AutoCloseable {
     return name;
   }
 
-  /** Skips the test on a server, such as 15.20, that makes that wait by itself. */
-  static void assumeASchemaCanBeRenamedBesideANewTable(PostgresServer server) {
+  /**
+   * Skips the test on a server, such as 15.20, on which a schema's rename or a row type's change
+   * waits for an open transaction that has begun to use it.
+   */
+  static void assumeDdlMayOverlapWithNewDependants(PostgresServer server) {
     try (Client client = new Client(server.connect())) {
       client.execute("BEGIN", "CREATE SCHEMA probe", "ALTER SCHEMA probe RENAME TO probed");
       String locks =

@@ -380,6 +380,7 @@ class UnlockedArrivalsIT {
   @Test
   @KnownIssue("a schema cannot be renamed while a prepared transaction has a new table in it")
   void aSchemaMayBeSwappedInBesideAPreparedTransaction() {
+    TestDatabase.assumeDdlMayOverlapWithNewDependants(SERVER);
     makeAHiddenTable();
     run("BEGIN", "CREATE TABLE hidden.u (n int)", "GRANT SELECT ON hidden.u TO @");
 
@@ -395,6 +396,9 @@ class UnlockedArrivalsIT {
     "REVOKE USAGE ON SCHEMA s FROM @, false"
   })
   void butNoRowLeavesASchemaThatIsClosedBesideOne(String close, boolean tableFirst) {
+    if (close.contains("RENAME")) {
+      TestDatabase.assumeDdlMayOverlapWithNewDependants(SERVER);
+    }
     String create = "CREATE TABLE s.u (n int); GRANT SELECT ON s.u TO @";
     run("CREATE SCHEMA s", "GRANT USAGE ON SCHEMA s TO @", "SET search_path = s, hidden");
     run("BEGIN", tableFirst ? create : close);

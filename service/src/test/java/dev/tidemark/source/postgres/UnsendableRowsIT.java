@@ -237,6 +237,17 @@ class UnsendableRowsIT {
     });
   }
 
+  /** pg_upgrade to 18 leaves every single without generated columns. */
+  @Test
+  void aTableThatGetsItsFirstGeneratedColumnAfterAnUpgradeStaysWritable() {
+    assumeTrue(SERVER.majorVersion() >= 18);
+    database.execute(
+        "ALTER PUBLICATION %s SET (publish_generated_columns = none)".formatted(singleOf("a")),
+        "ALTER TABLE a ADD size int GENERATED ALWAYS AS (length(c)) STORED");
+
+    assertThatNoException().isThrownBy(() -> database.execute("DELETE FROM a"));
+  }
+
   /** The dump names a single that went with the table. */
   @Test
   void oneSchemaCanBeRestoredAfterItsSinglesAreGone() {

@@ -64,22 +64,28 @@ BEGIN
 END $$;
 
 -- For tables that someone has taken out of the main publication or a spare by hand.
-CREATE OR REPLACE FUNCTION @name@.leave_singles(relations oid[]) RETURNS void LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION @name@.leave_singles(relations oid[]) RETURNS void
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   PERFORM @name@.drop_from(single, ARRAY[relation::regclass])
-  FROM unnest(relations) relation, unnest(@name@.singles_of(relation)) single
+  FROM unnest(ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (relations))) relation,
+    unnest(@name@.singles_of(relation)) single
   WHERE @name@.published(relation) IS NULL;
 END $$;
 
 -- Has the singles of these tables publish generated columns; see upgrade.sql.
 CREATE OR REPLACE FUNCTION @name@.mend_singles(relations oid[]) RETURNS void
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  generated CONSTANT oid[] := @name@.family(ARRAY(
+    SELECT DISTINCT attrelid FROM pg_attribute WHERE attrelid = ANY (relations) AND attgenerated = 's'));
 BEGIN
   PERFORM @name@.run(format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', single))
-  FROM unnest(@name@.family(ARRAY(
-         SELECT DISTINCT attrelid FROM pg_attribute WHERE attrelid = ANY (relations) AND attgenerated = 's'))) relation,
-    unnest(@name@.singles_of(relation)) single
-  WHERE (SELECT to_jsonb(p) ->> 'pubgencols' <> 's' FROM pg_publication p WHERE pubname = single);
+  FROM unnest(ARRAY(
+    SELECT (SELECT pubname FROM pg_publication p
+            WHERE oid = prpubid AND pubname ^@ '@singles@' AND to_jsonb(p) ->> 'pubgencols' <> 's')
+    FROM pg_publication_rel WHERE prrelid = ANY (generated))) single
+  WHERE single IS NOT NULL;
 END $$;
 
 -- The tables that are published and have no intact single, as after an upgrade or a restore, and those
