@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param parts the built-in types that its values are made of, if it is made of others
  * @param fields the names of the fields in its values, if it holds rows at any depth
  * @param unsettled whether another transaction, which is open, is changing how its values read
+ * @param written whether the announced transaction has changed it, and so holds a lock on the table
+ * @param initial if it is recent and filled, the text of its value in older rows; null if that is
+ *     not known
  */
 public record Attribute(
     String name,
@@ -46,7 +49,9 @@ public record Attribute(
     boolean recent,
     @Nullable List<String> parts,
     @Nullable List<String> fields,
-    boolean unsettled) {
+    boolean unsettled,
+    boolean written,
+    @Nullable String initial) {
 
   /** The encodings whose bytes sort as they do once converted to UTF-8. */
   private static final Set<String> CODE_POINT_ENCODINGS = Set.of("UTF8", "LATIN1", "SQL_ASCII");
@@ -61,6 +66,11 @@ public record Attribute(
         nullable,
         labels == null ? List.of() : labels,
         delimiter);
+  }
+
+  /** For a recent one: whether older rows have a value in it that the trigger has not told. */
+  public boolean hasUnknownValue() {
+    return filled && initial == null;
   }
 
   /** The expression whose order in SQL is the column's {@link Order}. */

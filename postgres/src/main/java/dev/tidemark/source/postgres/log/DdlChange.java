@@ -26,6 +26,9 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition, lo
     DEFINITION,
     /** Stored values were rewritten, read differently now, or are no longer logged. */
     VALUES,
+    /** As {@link #DEFINITION}, but a column was dropped. */
+    COLUMN_DROPPED,
+
     /** A default was dropped, which is also how a generated column becomes an ordinary one. */
     DEFAULT_DROPPED,
     /** The table has taken its name, or has just been published, and has never had a row. */
@@ -86,7 +89,10 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition, lo
         listener.altered(
             relation,
             now instanceof Description.Usable(Shape shape)
-                ? new Description.Usable(shape.withPriorColumns(prior))
+                ? new Description.Usable(
+                    shape
+                        .withPriorColumns(prior)
+                        .withAdded(passage.reshapes() ? null : initials(definition, denied)))
                 : now,
             passage.reshapes() || imagesChanged(definition, denied));
       }
@@ -107,10 +113,38 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition, lo
    * trigger cannot tell a new column from one that was only altered, and errs towards a new read.
    */
   private boolean imagesChanged(Definition table, Set<String> denied) {
-    boolean hidesGenerated = !table.logsGenerated() || !table.withheld(denied).isEmpty();
-    boolean surfaced = cause == Cause.DEFAULT_DROPPED && hidesGenerated;
     return cause == Cause.VALUES
-        || added(table, denied).stream().anyMatch(attribute -> attribute.filled() || surfaced);
+        || cause == Cause.COLUMN_DROPPED
+        || added(table, denied).stream()
+            .anyMatch(attribute -> attribute.filled() || maySurface(table, denied));
+  }
+
+  /**
+   * As {@link Shape#added}. A transaction that has written none of the table's columns may hold no
+   * lock on it, and its definition may be older than another's DDL.
+   */
+  private @Nullable List<Shape.Added> initials(Definition table, Set<String> denied) {
+    boolean onlyAlters =
+        switch (cause) {
+          case COLUMN_DROPPED -> true;
+          case DEFINITION, DEFAULT_DROPPED ->
+              table.attributes().stream().anyMatch(Attribute::written);
+          default -> false;
+        };
+    List<Attribute> added = added(table, denied).reversed();
+    if (!onlyAlters
+        || added.stream()
+            .anyMatch(column -> column.hasUnknownValue() || maySurface(table, denied))) {
+      return null;
+    }
+    return added.stream()
+        .map(column -> new Shape.Added(column.number(), column.initial()))
+        .toList();
+  }
+
+  private boolean maySurface(Definition table, Set<String> denied) {
+    boolean hidesGenerated = !table.logsGenerated() || !table.withheld(denied).isEmpty();
+    return cause == Cause.DEFAULT_DROPPED && hidesGenerated;
   }
 
   private static List<Attribute> added(Definition table, Set<String> denied) {

@@ -210,7 +210,7 @@ BEGIN
     SELECT relation, CASE WHEN bool_or(kind = 'differing') THEN 'VALUES'
                           WHEN NOT bool_or(kind IN ('altered', 'described')) THEN NULL
                           WHEN NOT bool_or(kind = 'altered') THEN 'DEFINITION'
-                          WHEN bool_or(kind = 'shortened') THEN 'VALUES'
+                          WHEN bool_or(kind = 'shortened') THEN 'COLUMN_DROPPED'
                           WHEN bool_or(kind = 'undefaulted') THEN 'DEFAULT_DROPPED'
                           ELSE 'DEFINITION' END AS reason
     FROM (SELECT unnest(differing), 'differing' UNION ALL SELECT unnest(altered), 'altered'

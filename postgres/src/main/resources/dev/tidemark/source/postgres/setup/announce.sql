@@ -22,7 +22,8 @@ BEGIN
     SELECT array_agg(attrelid), attnum, attgenerated <> '' FROM pg_attribute
     WHERE attrelid = ANY ((SELECT ids FROM present)::oid[]) AND attnum > 0 AND NOT attisdropped
     GROUP BY attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attgenerated,
-      atthasmissing, @name@.mine(xmin), has_column_privilege(reader, attrelid, attnum, 'SELECT')),
+      atthasmissing, CASE WHEN atthasmissing AND @name@.mine(xmin) THEN @name@.initial(attrelid, attnum) END,
+      @name@.mine(xmin), has_column_privilege(reader, attrelid, attnum, 'SELECT')),
   traits (tables) AS (
     SELECT tables FROM existing
     UNION ALL

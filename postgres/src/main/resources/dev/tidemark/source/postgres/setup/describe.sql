@@ -48,6 +48,23 @@ BEGIN
     FROM (SELECT DISTINCT ON (leaf) * FROM line WHERE top <> leaf ORDER BY leaf, length(stamp) DESC) whole);
 END $$;
 
+-- The value that a column has in the rows that are older than it, as Tidemark's own sessions print it.
+-- Null if it is long, names other objects, may be no UTF-8, or would be printed by an extension's code.
+CREATE OR REPLACE FUNCTION @name@.initial(relation oid, place smallint) RETURNS text LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO, YMD' SET TimeZone = 'UTC' SET IntervalStyle = postgres
+SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C'
+SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off AS $$
+DECLARE
+  printed CONSTANT text := (
+    SELECT CASE WHEN NOT EXISTS (
+        SELECT FROM pg_type WHERE oid = ANY (@name@.parts(a.atttypid)) AND typtype = 'b'
+          AND typoutput <> 'array_out'::regproc AND (oid >= 16384 OR typname ~ '^(reg[a-z]+|aclitem|char)$'))
+      THEN array_to_string(attmissingval, '') END
+    FROM pg_attribute a WHERE attrelid = relation AND attnum = place);
+BEGIN
+  RETURN CASE WHEN octet_length(printed) <= 4096 THEN printed END;
+END $$;
+
 -- The one description of a table, for capture, for reads and for the event triggers. It takes no
 -- lock on the table. A column is "recent" if this transaction has written it, and it is not among the
 -- first "older" that the table ever had.
@@ -98,6 +115,9 @@ BEGIN
         'number', a.attnum, 'ungranted', NOT has_column_privilege(reader, a.attrelid, a.attnum, 'SELECT')
           OR (SELECT @name@.shut_out(reader, c.oid, n.oid)),
         'recent', a.attnum > older AND @name@.mine(a.xmin),
+        'written', older < 32767 AND @name@.mine(a.xmin),
+        'initial', CASE WHEN a.attnum > older AND a.atthasmissing AND @name@.mine(a.xmin)
+          THEN @name@.initial(a.attrelid, a.attnum) END,
         'parts', CASE WHEN b.typtype <> 'b' OR b.typelem <> 0 THEN ARRAY(
           SELECT format_type(part, NULL) FROM unnest(@name@.parts(b.oid)) part WHERE part < 16384) END,
         'fields', CASE WHEN b.oid >= 16384 THEN ARRAY(
