@@ -187,7 +187,7 @@ public final class Checker implements AutoCloseable {
     try (Hold _ = recorder.hold()) {
       Findings findings = new Findings();
       acknowledgements.check(due, findings);
-      sink.check(findings);
+      sink.check(evidence::altersBetween, findings);
       List<Evidence.Table> tables = progress.tables(columns);
       Evidence.Context context =
           new Evidence.Context(

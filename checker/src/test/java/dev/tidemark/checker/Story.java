@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -37,7 +38,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * unbegun                        a report with no commit and no lane
  * skip                           Kafka says that reports were deleted unread
  * schema  seq                    a later schema; one from seq 1 is always there
- * compacted                      the topic was asked to be
+ *   alter   seq pos letter         an alter record and its schema, after which every row is that one
+ *   compacted                      the topic was asked to be
  * rewritten pos row              after a truncate in the source, DDL has put this row there
  * dropped                        the source no longer has the table
  * witness pos                    from here on the history has all DDL
@@ -150,6 +152,7 @@ final class Story {
                   row(line.word(2)),
                   0));
       case "schema" -> schema(line);
+      case "alter" -> alter(line);
       case "disturb" -> causes.disturb(TABLE, line.number(1));
       case "excuse" ->
           causes.excuse(Causes.Kind.valueOf(line.word(1)), TABLE, line.number(2), line.number(3));
@@ -213,6 +216,29 @@ final class Story {
                     line.field("placement", 0),
                     line.field("pos", 0))),
         evidence);
+  }
+
+  /**
+   * The only column is dropped and added again. With {@code told=…}, the schema has another value.
+   */
+  private void alter(Line line) {
+    UnaryOperator<String> members = letter -> "'drop':['v'],'add':{'v':'" + letter + "'}";
+    Schemas.add(
+        json(
+            "{'table':'public.t','lane':0,'partition':0,'seq':%s,'pos':%s,'topic':'p.public.t','format':'json','columns':[{'name':'v','type':'text','kind':'text'}],'key':[],'alter':{%s}}"
+                .formatted(
+                    line.word(1), line.word(2), members.apply(line.field("told", line.word(3))))),
+        evidence);
+    String value =
+        "{'seq':%s,'pos':%s,'op':'alter','count':0,'before':null,'after':null,%s,'last':true,'exact':true}"
+            .formatted(line.word(1), line.word(2), members.apply(line.word(3)));
+    var record = new ConsumerRecord<byte[], byte[]>("p.public.t", 0, 0, null, json(value));
+    record
+        .headers()
+        .add("table", json(TABLE))
+        .add("seq", json(line.word(1)))
+        .add("pos", json(line.word(2)));
+    commit(record);
   }
 
   private void report(Line line) {

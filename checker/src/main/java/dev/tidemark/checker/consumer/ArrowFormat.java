@@ -3,6 +3,7 @@ package dev.tidemark.checker.consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
+import dev.tidemark.checker.evidence.Alter;
 import dev.tidemark.checker.evidence.Received;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -76,7 +77,12 @@ final class ArrowFormat {
       fields.exact = exact.flag(row);
       records.add(fields.toReceived());
     }
-    return new Decoded("arrow", records, images.values(), key == null, false);
+    boolean alters = records.stream().anyMatch(Received::alters);
+    Malformed.unless(!alters || rows == 1, "an alter shares its batch");
+    Alter alter =
+        alters ? Alter.of(JsonFormat.PARSERS.readTree(column.apply("alter").text(0))) : null;
+    return new Decoded(
+        "arrow", records, images.values(), key == null, false, images.spelt(), alter);
   }
 
   private Vector vector(FlatTable field) {

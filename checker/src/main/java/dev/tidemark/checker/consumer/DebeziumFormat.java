@@ -70,7 +70,9 @@ final class DebeziumFormat {
         List.of(fields.toReceived()),
         images.values(),
         keyFits,
-        source.has("key_change") && !source.has("lane_change"));
+        source.has("key_change") && !source.has("lane_change"),
+        images.spelt(),
+        null);
   }
 
   private static JsonNode payload(byte[] json) {

@@ -130,12 +130,7 @@ public final class Deliveries {
     if (topicOf(delivery) == Evidence.Topic.TABLE) {
       observer.accept(delivery, decoded);
     }
-    return new Decoded(
-        decoded.format(),
-        delivery.number(decoded.records()),
-        decoded.values(),
-        decoded.keyFits(),
-        decoded.half());
+    return decoded.with(delivery.number(decoded.records()));
   }
 
   private Evidence.Topic topicOf(Delivery delivery) {
@@ -203,6 +198,12 @@ public final class Deliveries {
               delivery.record().topic(), delivery.record().partition(), decoded.format());
       evidence.appeared(lane, topic, place, delivery.seq());
       decoded.values().forEach(value -> evidence.appeared(lane, topic, value, delivery.seq()));
+    }
+    if (topic == Evidence.Topic.TABLE) {
+      evidence.spelt(lane, decoded.cells());
+    }
+    if (decoded.alter() != null) {
+      evidence.altered(lane, delivery.seq(), decoded.alter());
     }
     for (Received record : decoded.records()) {
       if (decoded.half() && record.after() == RowIdentity.NONE) {

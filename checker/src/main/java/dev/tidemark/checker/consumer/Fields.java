@@ -31,24 +31,26 @@ final class Fields {
           case "read", "insert" -> !hasBefore && hasAfter;
           case "update" -> hasBefore && hasAfter;
           case "delete" -> hasBefore && !hasAfter;
-          case "truncate" -> !hasBefore && !hasAfter;
+          case "truncate", "alter" -> !hasBefore && !hasAfter;
           default -> false;
         };
     Malformed.unless(fits, "its op does not fit its images");
-    Malformed.unless(count > 0 || op.equals("truncate"), "its count is not positive");
+    boolean alters = op.equals("alter");
+    Malformed.unless(count > 0 || alters || op.equals("truncate"), "its count is not positive");
+    Malformed.unless(count == 0 || !alters, "it alters, and has a count");
     Emptying emptying = Emptying.ofOrigin(origin);
     Malformed.unless(
         origin == null || emptying != Emptying.NONE || OTHER_ORIGINS.contains(origin),
         "its origin is unknown");
     Malformed.unless(emptying == Emptying.NONE || !hasAfter, "it empties a lane, and adds a row");
-    boolean business = origin == null && !op.equals("read") && !op.equals("truncate");
+    boolean business = origin == null && !op.equals("read") && (hasBefore || hasAfter);
     Malformed.unless(!business || (txid != 0 && commitMicros != 0), "it lacks txid or ts");
     long commit = business ? RowIdentity.commit(txid, commitMicros) : 0;
     Digest digest = after.digest().plus(before.digest(), -1);
     return new Received(
         seq,
         pos,
-        count,
+        op.equals("truncate") ? 1 : count,
         before.identity(),
         after.identity(),
         commit,

@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.checker.evidence.Appearance;
 import dev.tidemark.checker.evidence.Digest;
+import dev.tidemark.checker.evidence.Longs;
 import dev.tidemark.checker.evidence.RowIdentity;
 import java.io.ByteArrayOutputStream;
 import java.util.HashSet;
@@ -23,6 +24,8 @@ final class Images {
   private final Consumer<String> references;
   private final Set<Appearance.Value> values = new HashSet<>();
   private final ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+  private final Longs ofRow = new Longs();
+  private final Longs spelt = new Longs();
   private int pendingNulls;
   private long cells;
 
@@ -50,7 +53,13 @@ final class Images {
         references.accept(new String(utf8, offset, length, UTF_8));
       }
     }
-    long cell = RowIdentity.cell(RowIdentity.column(column), utf8, offset, length);
+    long name = RowIdentity.column(column);
+    long value = RowIdentity.value(utf8, offset, length);
+    if (detailed) {
+      ofRow.add(name);
+      ofRow.add(value);
+    }
+    long cell = RowIdentity.mix(name, value);
     cells += cell;
     return cell;
   }
@@ -78,11 +87,20 @@ final class Images {
       HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(encoded.toByteArray());
       digest = new Digest(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
       encoded.reset();
+      spelt.add(ofRow.size() / 2);
+      for (int index = 0; index < ofRow.size(); index++) {
+        spelt.add(ofRow.get(index));
+      }
+      ofRow.clear();
     }
     Image image = new Image(RowIdentity.row(cells), digest);
     cells = 0;
     pendingNulls = 0;
     return image;
+  }
+
+  Longs spelt() {
+    return spelt;
   }
 
   Set<Appearance.Value> values() {

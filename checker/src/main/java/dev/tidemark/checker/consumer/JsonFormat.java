@@ -1,5 +1,6 @@
 package dev.tidemark.checker.consumer;
 
+import dev.tidemark.checker.evidence.Alter;
 import dev.tidemark.checker.evidence.Columns;
 import dev.tidemark.checker.evidence.RowIdentity;
 import java.util.List;
@@ -50,7 +51,15 @@ final class JsonFormat {
       }
     }
     boolean keyFits = format.key == (key == null ? RowIdentity.NONE : key(key));
-    return new Decoded("json", List.of(fields.toReceived()), images.values(), keyFits, false);
+    Alter alter = fields.op.equals("alter") ? Alter.of(PARSERS.readTree(value)) : null;
+    return new Decoded(
+        "json",
+        List.of(fields.toReceived()),
+        images.values(),
+        keyFits,
+        false,
+        images.spelt(),
+        alter);
   }
 
   /** The identity of a Kafka key, which is a row of the key's columns. */

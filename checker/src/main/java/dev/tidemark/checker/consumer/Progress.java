@@ -103,7 +103,8 @@ public final class Progress {
               lane.required("first_seq").asLong(),
               lane.required("early_seq").asLong(),
               lane.required("rows").asLong(),
-              Digest.parse(lane.required("digest").asString()),
+              Digest.parse(
+                  lane.required(lane.has("alterations") ? "checksum" : "digest").asString()),
               lane.path("waiting").asBoolean(false),
               lane.at("/gap/from").asLong(0),
               lane.at("/gap/to").asLong(0),

@@ -1,5 +1,6 @@
 package dev.tidemark.checker.consumer;
 
+import dev.tidemark.checker.evidence.Alter;
 import dev.tidemark.checker.evidence.Evidence;
 import dev.tidemark.checker.evidence.Schema;
 import java.util.LinkedHashMap;
@@ -29,6 +30,7 @@ public final class Schemas {
             schema.required("partition").asInt(),
             schema.required("format").asString(),
             columns,
-            schema.required("key").valueStream().map(JsonNode::asString).toList()));
+            schema.required("key").valueStream().map(JsonNode::asString).toList(),
+            schema.optional("alter").map(Alter::of).orElse(null)));
   }
 }

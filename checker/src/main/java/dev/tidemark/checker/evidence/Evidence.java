@@ -99,6 +99,20 @@ public interface Evidence extends AutoCloseable {
 
   void received(LaneName lane, Topic topic, Received record);
 
+  /**
+   * Some images of the lane's topic, each as the number of its cells, and then their columns and
+   * values.
+   */
+  void spelt(LaneName lane, Longs cells);
+
+  /** The members of an alter record. */
+  void altered(LaneName lane, long seq, Alter alter);
+
+  /**
+   * Whether the schemas topic alters the lane's rows after the one record, and before the other.
+   */
+  boolean altersBetween(LaneName lane, long seq, long laterSeq);
+
   /** A Kafka record as it was delivered: its {@code ResendRules.id} and a hash of its bytes. */
   void delivered(LaneName lane, Topic topic, boolean committed, long id, long bytes);
 

@@ -44,8 +44,22 @@ public record Received(
         seq, pos, count, before, after, commit, digest, read, last, exact, emptying, place);
   }
 
+  /** Stands for what an alteration makes of one row. No topic has such a record. */
+  public static Received step(long seq, long pos, long count, long before, long after) {
+    return new Received(
+        seq, pos, count, before, after, 0, Digest.ZERO, true, false, false, Emptying.NONE);
+  }
+
+  public boolean isStep() {
+    return read && before != RowIdentity.NONE;
+  }
+
   public boolean truncates() {
-    return before == RowIdentity.NONE && after == RowIdentity.NONE;
+    return before == RowIdentity.NONE && after == RowIdentity.NONE && !alters();
+  }
+
+  public boolean alters() {
+    return count == 0;
   }
 
   /** How many rows a record other than a truncate adds to its table. */

@@ -28,7 +28,15 @@ public final class RowIdentity {
   }
 
   public static long cell(long column, byte[] utf8, int offset, int length) {
-    return mix(column, KOMI.hashBytesToLong(utf8, offset, length));
+    return mix(column, value(utf8, offset, length));
+  }
+
+  public static long value(String text) {
+    return bytes(text.getBytes(UTF_8));
+  }
+
+  public static long value(byte[] utf8, int offset, int length) {
+    return KOMI.hashBytesToLong(utf8, offset, length);
   }
 
   public static long row(long sumOfCells) {

@@ -7,9 +7,9 @@ import dev.tidemark.checker.evidence.Report;
 import dev.tidemark.checker.evidence.Spool;
 import dev.tidemark.checker.evidence.Stretch;
 import dev.tidemark.checker.evidence.Timeline;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +22,11 @@ final class ClaimRules {
   private final Consumer<String> broken;
 
   /**
-   * The seqs before which the records add up to nothing, so that a new consumer may begin there.
+   * The seqs before which the records add up to no row, so that a new consumer may begin there.
+   * Each has the sum up to there, which is zero unless rows went in another shape than they came
+   * in.
    */
-  private final Set<Long> beginnings = new HashSet<>();
+  private final Map<Long, Digest> beginnings = new HashMap<>();
 
   private @Nullable Received next;
   private @Nullable Received nextEarly;
@@ -59,7 +61,7 @@ final class ClaimRules {
     this.broken = broken;
     seq = base;
     earlySeq = base;
-    beginnings.add(base + 1);
+    beginnings.put(base + 1, digest);
     next = Received.next(records);
     nextEarly = Received.next(early);
   }
@@ -107,10 +109,10 @@ final class ClaimRules {
       rows = next.truncates() ? 0 : rows + next.growth();
       digest = next.truncates() ? Digest.ZERO : digest.plus(next.digest(), next.count());
       if (next.truncates()) {
-        beginnings.add(seq);
+        beginnings.put(seq, digest);
       }
       if (rows == 0) {
-        beginnings.add(seq + 1);
+        beginnings.put(seq + 1, digest);
       }
     }
     for (;
@@ -131,13 +133,15 @@ final class ClaimRules {
           claim,
           "seq %d and %d rows, but the topic has seq %d and %d rows"
               .formatted(claim.seq(), claim.rows(), seq, rows));
-    } else if (!digest.equals(claim.digest())) {
+    } else if (!digest
+        .plus(beginnings.getOrDefault(claim.firstSeq(), Digest.ZERO), -1)
+        .equals(claim.digest())) {
       wrong(claim, "a digest that is not that of its rows");
     }
     if (earlySeq != claim.earlySeq()) {
       wrong(claim, "early_seq " + claim.earlySeq() + ", but early has " + earlySeq);
     }
-    if (!beginnings.contains(claim.firstSeq())) {
+    if (!beginnings.containsKey(claim.firstSeq())) {
       wrong(claim, "first_seq " + claim.firstSeq() + ", but rows come before that");
     }
     // Otherwise this can follow from a restore, or from a huge transaction that comes in parts.

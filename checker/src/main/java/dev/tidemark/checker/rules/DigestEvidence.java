@@ -1,9 +1,11 @@
 package dev.tidemark.checker.rules;
 
+import dev.tidemark.checker.evidence.Alter;
 import dev.tidemark.checker.evidence.Appearance;
 import dev.tidemark.checker.evidence.Balances;
 import dev.tidemark.checker.evidence.Evidence;
 import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.evidence.Longs;
 import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.Report;
 import dev.tidemark.checker.evidence.RowIdentity;
@@ -60,8 +62,24 @@ public final class DigestEvidence implements Evidence {
           record,
           text -> sum.disorder = sum.disorder == null ? text : sum.disorder);
       sum.previous = record;
-      sum.apply(record.before(), record.after(), record.count());
+      if (!record.alters()) {
+        sum.apply(record.before(), record.after(), record.count());
+      }
     }
+  }
+
+  @Override
+  public void spelt(LaneName lane, Longs cells) {}
+
+  @Override
+  public void altered(LaneName lane, long seq, Alter alter) {
+    outputs.computeIfAbsent(lane, _ -> new Sum()).disorder =
+        "seq " + seq + " alters its rows, which a sum cannot follow";
+  }
+
+  @Override
+  public boolean altersBetween(LaneName lane, long seq, long laterSeq) {
+    return false;
   }
 
   @Override

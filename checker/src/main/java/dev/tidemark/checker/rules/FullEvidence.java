@@ -1,9 +1,11 @@
 package dev.tidemark.checker.rules;
 
+import dev.tidemark.checker.evidence.Alter;
 import dev.tidemark.checker.evidence.Appearance;
 import dev.tidemark.checker.evidence.Causes;
 import dev.tidemark.checker.evidence.Evidence;
 import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.evidence.Longs;
 import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.Report;
 import dev.tidemark.checker.evidence.Schema;
@@ -13,6 +15,7 @@ import dev.tidemark.checker.evidence.Stretch;
 import dev.tidemark.checker.evidence.Timeline;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +40,15 @@ public final class FullEvidence implements Evidence {
   private final Map<LaneName, Spool.Tape> claims = new ConcurrentHashMap<>();
   private final Map<LaneName, List<Schema>> schemas = new ConcurrentHashMap<>();
   private final Map<Run, Appearance> appearances = new ConcurrentHashMap<>();
+  private final Map<LaneName, Spool.Tape> cells = new ConcurrentHashMap<>();
+  private final Map<LaneName, Map<Long, Alter>> alters = new ConcurrentHashMap<>();
+  private final Path directory;
   private final Spool.Tape empty;
 
   private record Run(LaneName lane, Topic topic) {}
 
   public FullEvidence(Path directory) {
+    this.directory = directory;
     sourceSpool = new Spool(directory);
     committedSpool = new Spool(directory);
     uncommittedSpool = new Spool(directory);
@@ -62,6 +69,25 @@ public final class FullEvidence implements Evidence {
   @Override
   public void received(LaneName lane, Topic topic, Received record) {
     record.writeTo(records.computeIfAbsent(new Run(lane, topic), _ -> committedSpool.newTape()));
+  }
+
+  @Override
+  public void spelt(LaneName lane, Longs images) {
+    Spool.Tape tape = cells.computeIfAbsent(lane, _ -> committedSpool.newTape());
+    for (int index = 0; index < images.size(); index++) {
+      tape.add(images.get(index));
+    }
+  }
+
+  @Override
+  public void altered(LaneName lane, long seq, Alter alter) {
+    alters.computeIfAbsent(lane, _ -> new HashMap<>()).put(seq, alter);
+  }
+
+  @Override
+  public boolean altersBetween(LaneName lane, long seq, long laterSeq) {
+    return schemas.getOrDefault(lane, List.of()).stream()
+        .anyMatch(one -> one.alter() != null && seq < one.seq() && one.seq() <= laterSeq);
   }
 
   @Override
@@ -117,6 +143,29 @@ public final class FullEvidence implements Evidence {
   }
 
   private Totals judge(Table table, Context context, Findings findings) {
+    try (Spool spool = new Spool(directory)) {
+      List<Spool.Tape> rows =
+          IntStream.range(0, table.lanes().size())
+              .mapToObj(index -> withSteps(table.lane(index), spool))
+              .toList();
+      spool.flush();
+      return judge(table, rows, context, findings);
+    }
+  }
+
+  /** The lane's records, with its alterations spelt out. */
+  private Spool.Tape withSteps(LaneName lane, Spool spool) {
+    Spool.Tape own = records.getOrDefault(new Run(lane, Topic.TABLE), empty);
+    if (!altersBetween(lane, 0, Long.MAX_VALUE)) {
+      return own;
+    }
+    Spool.Tape tape = spool.newTape();
+    new AlteredRows(read(cells, lane), tape)
+        .spellOut(own.reader(), schemas.getOrDefault(lane, List.of()));
+    return tape;
+  }
+
+  private Totals judge(Table table, List<Spool.Tape> rows, Context context, Findings findings) {
     long resends = 0;
     Consumer<String> inTable = text -> findings.add(table.name(), text);
     RowLanes rowLanes = new RowLanes(table.lanes().size(), context);
@@ -125,28 +174,23 @@ public final class FullEvidence implements Evidence {
       LaneName lane = table.lane(index);
       String where = table.lanes().size() == 1 ? "" : "lane " + index + ": ";
       resends += judgeLane(table, lane, context, text -> inTable.accept(where + text));
-      Run main = new Run(lane, Topic.TABLE);
-      rowLanes.learn(index, read(records, main), inTable);
+      rowLanes.learn(index, rows.get(index).reader(), inTable);
       boolean debezium =
           schemas.getOrDefault(lane, List.of()).stream()
               .anyMatch(schema -> schema.format().equals("debezium"));
       cursors.add(
           new LaneCursor(
               table.lanes().get(index),
-              read(records, main),
+              rows.get(index).reader(),
               read(records, new Run(lane, Topic.EARLY)),
               debezium));
     }
     for (int index = 0; index < cursors.size() && context.causes().witnessesDdl(); index++) {
-      Spool.Reader own = read(records, new Run(table.lane(index), Topic.TABLE));
       new LabelRules(table.name(), index, rowLanes, context.causes(), inTable)
-          .check(own, read(histories, table.name()), tenure(table));
+          .check(rows.get(index).reader(), read(histories, table.name()), tenure(table));
     }
     if (context.causes().witnessesDdl() && (table.left() || !table.exists())) {
-      List<Spool.Reader> lanes =
-          IntStream.range(0, table.lanes().size())
-              .mapToObj(index -> read(records, new Run(table.lane(index), Topic.TABLE)))
-              .toList();
+      List<Spool.Reader> lanes = rows.stream().map(Spool.Tape::reader).toList();
       new DepartureRules(table.name(), context.causes(), inTable)
           .checkRowsLeft(lanes, read(histories, table.name()), tenure(table));
     }
@@ -202,6 +246,7 @@ public final class FullEvidence implements Evidence {
     SchemaRules described = new SchemaRules(schemas.getOrDefault(lane, List.of()), causes, inMain);
     described.checkRecords(appearance(main));
     described.checkEarly(appearance(early));
+    described.checkAlters(alters.getOrDefault(lane, Map.of()), reached);
     described.checkLast(table.left() ? null : table.columns(), context.outputs().get(table.name()));
     if (causes.complete()) {
       CauseRules caused = new CauseRules(table.name(), tenure(table).to(), causes, inMain);

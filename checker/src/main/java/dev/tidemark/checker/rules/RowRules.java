@@ -75,6 +75,12 @@ final class RowRules {
     if (record.exact()) {
       exact.set(lane);
     }
+    if (record.isStep()) {
+      // It says nothing of the source, where the row may not be copied yet, or await its repair.
+      counts.addToOutput(record.before(), -record.count(), lane);
+      counts.addToOutput(record.after(), record.count(), lane);
+      return;
+    }
     if (record.truncates()) {
       counts.emptyOutput(lane);
     }

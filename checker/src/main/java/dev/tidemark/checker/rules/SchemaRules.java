@@ -1,5 +1,6 @@
 package dev.tidemark.checker.rules;
 
+import dev.tidemark.checker.evidence.Alter;
 import dev.tidemark.checker.evidence.Appearance;
 import dev.tidemark.checker.evidence.Causes;
 import dev.tidemark.checker.evidence.Columns;
@@ -146,5 +147,20 @@ final class SchemaRules {
         broken.accept("it is " + schema.format() + " in " + schema.topic() + ", and not " + asked);
       }
     }
+  }
+
+  /** Each alter record says what its schema does. {@code debezium} has only the latter. */
+  void checkAlters(Map<Long, Alter> records, long reached) {
+    Map<Long, Alter> untold = new TreeMap<>(records);
+    for (Schema schema : schemas) {
+      Alter told = schema.alter();
+      if (told != null
+          && !schema.format().equals("debezium")
+          && !told.equals(untold.remove(schema.seq()))
+          && schema.pos() <= reached) {
+        broken.accept("seq " + schema.seq() + " does not alter the rows as its schema says");
+      }
+    }
+    untold.keySet().forEach(seq -> broken.accept("no schema tells of the alter at seq " + seq));
   }
 }

@@ -84,7 +84,7 @@ class KeyedSinkTest {
           Decoded.of(record, Columns.UNKNOWN, false));
     }
     Findings findings = new Findings();
-    sink.check(findings);
+    sink.check((_, _, _) -> false, findings);
     return findings.list();
   }
 
