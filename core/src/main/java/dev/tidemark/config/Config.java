@@ -70,7 +70,7 @@ public record Config(
       long maxReadBytesPerSecond,
       int maxSlowdownPercent,
       Set<String> acceptRisks,
-      Optional<Boolean> stopOnSchemaChange) {
+      Optional<OnSchemaChange> onSchemaChange) {
     /** Leaves out the URL, which may hold a password. */
     @Override
     public String toString() {
@@ -134,7 +134,7 @@ public record Config(
       Optional<String> chunkColumn,
       Format format,
       int partitions,
-      Optional<Boolean> stopOnSchemaChange,
+      Optional<OnSchemaChange> onSchemaChange,
       boolean compact) {}
 
   /** Reads a file. Relative paths in it start at its folder. */
@@ -187,19 +187,29 @@ public record Config(
     return settings(name, List.of(), List.of());
   }
 
+  /** For callers to which it does not matter whether the pipeline follows migrations by default. */
+  public Settings settings(TableName name, List<TableName> parents, List<LaneProgress> lanes) {
+    return settings(name, parents, lanes, false);
+  }
+
   /**
    * A table for which the file has no {@code on_drop} keeps what its {@code lanes} have. A
    * partition is often detached just before it is dropped, and its parent's section then no longer
    * reaches it. Lanes also keep the name that their records give, as a key's bytes can include it.
+   *
+   * @param evolvesByDefault as the pipeline's history has it
    */
-  public Settings settings(TableName name, List<TableName> parents, List<LaneProgress> lanes) {
+  public Settings settings(
+      TableName name, List<TableName> parents, List<LaneProgress> lanes, boolean evolvesByDefault) {
     Table table = table(name);
     boolean ignores = ignoresDrops(name, parents, lanes);
+    OnSchemaChange usual = evolvesByDefault ? OnSchemaChange.EVOLVE : OnSchemaChange.COPY;
+    OnSchemaChange onChange = table.onSchemaChange().orElse(ignores ? OnSchemaChange.STOP : usual);
     // Other formats have no use for its options, so changing them must not restart such a table.
     boolean debezium = table.format() == Format.DEBEZIUM;
     return new Settings(
         table.format(),
-        table.stopOnSchemaChange().orElse(ignores),
+        onChange == OnSchemaChange.STOP,
         debezium && output.debeziumSchemas(),
         debezium && output.tombstones(),
         debezium && output.decimalStrings(),
@@ -214,7 +224,7 @@ public record Config(
         false,
         debezium && output.debeziumSchemas() && lanes.stream().noneMatch(Config::hasOlderKeys),
         debezium && output.truncateEvents(),
-        false);
+        onChange == OnSchemaChange.EVOLVE);
   }
 
   /** Other keys would have its rows deleted downstream, so it gets them only once it has none. */

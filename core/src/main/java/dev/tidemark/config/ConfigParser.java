@@ -165,7 +165,7 @@ final class ConfigParser {
         section.mebibytes("max_read_mb_s", "0", "0", "1000000"),
         section.integer("max_slowdown_percent", 10, 0, 10_000),
         sorted(section.texts("accept_risks", List.of())),
-        stopsOnSchemaChange(section));
+        onSchemaChange(section));
   }
 
   private static TablePatterns patterns(Section section, String key, List<String> fallback) {
@@ -262,7 +262,7 @@ final class ConfigParser {
         chunkColumn,
         format,
         own.contains("partitions") ? section.integer("partitions", 1, 1, 1024) : 0,
-        stopsOnSchemaChange(section).or(source::stopOnSchemaChange),
+        onSchemaChange(section).or(source::onSchemaChange),
         section.flag("compact", kafka.compacts()));
   }
 
@@ -271,10 +271,11 @@ final class ConfigParser {
         section.choice("format", "json", "debezium", "arrow").toUpperCase(Locale.ROOT));
   }
 
-  private static Optional<Boolean> stopsOnSchemaChange(Section section) {
+  private static Optional<OnSchemaChange> onSchemaChange(Section section) {
     return section
         .text("on_schema_change")
-        .map(_ -> section.choice("on_schema_change", "copy", "stop").equals("stop"));
+        .map(_ -> section.choice("on_schema_change", "evolve", "copy", "stop"))
+        .map(choice -> OnSchemaChange.valueOf(choice.toUpperCase(Locale.ROOT)));
   }
 
   private static Set<String> sorted(List<String> values) {

@@ -9,7 +9,6 @@ import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
@@ -137,7 +136,7 @@ record Debts(
       return new Abandoned(unpaid.map(Tombstone.Kept::firstSeq).orElse(leastSeq), null, false, 0);
     }
     Abandoned unreported = Abandoned.afterNoRows(last.firstSeq(), last.firstSeq(), last.seq());
-    return last.digest().equals(Digest.EMPTY)
+    return last.digest().holdsNoRows()
         ? unreported
         : new Abandoned(last.firstSeq(), last.firstSeq(), false, unreported.reportedSeq());
   }

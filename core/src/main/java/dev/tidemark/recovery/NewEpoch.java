@@ -261,7 +261,8 @@ public final class NewEpoch {
                 meanwhile,
                 Shards.of(remains.preparedShards()),
                 last.filter(bound -> bound.history().sized()).isPresent(),
-                0));
+                0,
+                last.filter(bound -> bound.history().evolves()).isPresent()));
     if (last.isPresent()) {
       new Turn(catalog, last.get()).bind(next);
     } else {

@@ -53,6 +53,12 @@ final class Application {
     }
     Relation relation =
         new Relation(database.newId(), name, world.chance(keyedRate), world.chance(0.75));
+    if (database.migrates && world.chance(0.5)) {
+      // A drop can then move the chunk column to another place, or take it.
+      relation.fields.add(relation.newField());
+      relation.fields.add(relation.newField());
+      relation.indexedId = world.pick(List.of(1, 4));
+    }
     // The first tables are older than the trigger, and now and then it fails.
     boolean announced = database.anyStarted && world.chance(0.9);
     boolean filled = !announced || world.chance(0.2);
@@ -86,13 +92,7 @@ final class Application {
     boolean whole = halves.isEmpty();
     relation.usable = world.chance(0.8);
     entries.add(ArrivalTrigger.fire(database, relation, past(relation)));
-    Map<Long, Slice> writes = new TreeMap<>();
-    for (int count = world.random.nextInt(4); count > 0; count--) {
-      halves.addAll(writeRow(relation, writes, entries));
-    }
-    apply(writes, relation.logged);
-    apply(writes, relation.visible);
-    relation.lockedRows.clear();
+    halves.addAll(writeUnderLock(relation, entries));
     boolean dropped = world.stormy && world.chance(0.1);
     if (dropped) {
       database.relations.remove(relation);
@@ -110,6 +110,32 @@ final class Application {
     } else if (!relation.usable) {
       world.after(world.random.nextInt(world.pick(List.of(5, 500))), () -> grant(relation));
     }
+  }
+
+  /** A few writes in a transaction that holds the table's lock. */
+  List<Database.Half> writeUnderLock(Relation relation, List<Consumer<LogListener>> entries) {
+    List<Database.Half> halves = new ArrayList<>();
+    Map<Long, Slice> writes = new TreeMap<>();
+    for (int count = world.random.nextInt(4); count > 0; count--) {
+      halves.addAll(writeRow(relation, writes, entries));
+    }
+    apply(writes, relation.logged);
+    apply(writes, relation.visible);
+    relation.lockedRows.clear();
+    return halves;
+  }
+
+  /** Ends such a transaction. */
+  void commitWrites(
+      Relation relation, List<Consumer<LogListener>> entries, List<Database.Half> halves) {
+    long txid = database.begin();
+    record(
+        relation,
+        database.log(txid, entries),
+        txid,
+        halves,
+        relation.published && !halves.isEmpty());
+    database.running.remove(txid);
   }
 
   /** The trigger leaves a table that is in use to the coordinator. */
@@ -156,7 +182,7 @@ final class Application {
       case 9, 10 -> relation.file = database.newId();
       case 0 -> addColumn(relation);
       case 1 -> {
-        relation.renames++;
+        relation.renameAll();
         commitDdl(List.of(altered(relation, false)), name);
       }
       case 2 -> {
@@ -219,7 +245,7 @@ final class Application {
   }
 
   private static String keyOf(Relation relation, Slice row) {
-    return Image.values(row, relation.columns).get(1);
+    return Image.values(row, Relation.FIXED_COLUMNS).get(1);
   }
 
   /** Gives a table the other name or has it refused, unless a writer holds it. */
@@ -254,17 +280,14 @@ final class Application {
   }
 
   void addColumn(Relation relation) {
-    relation.columns++;
-    if (relation.secrets.stream().anyMatch(secret -> secret.name().startsWith("c"))) {
-      // A secret may have the name that it would get.
-      relation.renames++;
-    }
+    relation.fields.add(relation.newField());
     commitDdl(List.of(altered(relation, false)), relation.name);
   }
 
   /** The caller logs it. */
   void dropLastColumn(Relation relation) {
-    int left = --relation.columns;
+    relation.fields.removeLast();
+    int left = relation.fields.size();
     relation.logged.replaceAll(
         (_, image) -> Image.of(Image.values(image, left + 1).subList(0, left)));
     relation.visible.putAll(relation.logged);
@@ -354,6 +377,7 @@ final class Application {
   void commitDdl(List<Consumer<LogListener>> entries, TableName... changed) {
     commit(entries, changed);
     Arrays.stream(changed).forEach(name -> database.alteredMicros.put(name, database.micros()));
+    database.recopied.addAll(List.of(changed));
   }
 
   private void commit(List<Consumer<LogListener>> entries, TableName... changed) {
@@ -429,8 +453,11 @@ final class Application {
     values.add(CHUNK_VALUES[world.random.nextInt(CHUNK_VALUES.length)]);
     values.add(
         Long.toString(relation.keyed || relation.staysUnique ? id : world.random.nextInt(4)));
-    while (values.size() < relation.columns) {
-      values.add(world.chance(0.7) ? null : "1");
+    for (Relation.Field field : relation.fields.subList(values.size(), relation.fields.size())) {
+      values.add(
+          field.id() == relation.indexedId
+              ? CHUNK_VALUES[world.random.nextInt(CHUNK_VALUES.length)]
+              : world.chance(0.7) ? null : "1");
     }
     return Image.of(values);
   }

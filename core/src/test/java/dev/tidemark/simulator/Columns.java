@@ -75,10 +75,19 @@ record Columns(Shape wanted, Description description, List<Column> secrets) {
   }
 
   Consumer<LogListener> defined(Occasion occasion, boolean imagesChanged) {
+    return defined(occasion, imagesChanged, null);
+  }
+
+  /** {@code added} is null unless the DDL has changed no other value. */
+  Consumer<LogListener> defined(Occasion occasion, boolean imagesChanged, List<Shape.Added> added) {
     return new Gated(gates -> {
       Passage passage = gates.define(all(), occasion);
       Description now = passage.refusal() == null ? describe(passage.denied()) : refused(passage);
-      return log -> log.altered(wanted.relation(), now, imagesChanged || passage.reshapes());
+      Description told =
+          now instanceof Description.Usable(Shape shape) && !passage.reshapes()
+              ? new Description.Usable(shape.withAdded(added))
+              : now;
+      return log -> log.altered(wanted.relation(), told, imagesChanged || passage.reshapes());
     });
   }
 

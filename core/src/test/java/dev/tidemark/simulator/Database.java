@@ -96,6 +96,9 @@ final class Database {
   final Map<TableName, Long> alteredMicros = new HashMap<>();
   final Map<TableName, Long> truncatedMicros = new HashMap<>();
 
+  /** The names whose lanes may be emptied, for DDL or as their records have expired. */
+  final Set<TableName> recopied = new HashSet<>();
+
   final Departures departures;
   final List<Wipe> wipes = new ArrayList<>();
   final List<ArrivalTrigger.Announced> arrivals = new ArrayList<>();
@@ -104,6 +107,7 @@ final class Database {
 
   boolean anyStarted;
   boolean hasSecrets;
+  boolean migrates;
   boolean secretsMoved;
 
   boolean triggerFailed;

@@ -76,7 +76,10 @@ final class EventOracle {
 
   void committed(Oracle.Sent sent) {
     OutputRow row = sent.row();
-    if (row.origin() != null || row.op() == Op.READ || row.op() == Op.TRUNCATE) {
+    if (row.origin() != null
+        || row.op() == Op.READ
+        || row.op() == Op.TRUNCATE
+        || row.op() == Op.ALTER) {
       return;
     }
     Commit commit = new Commit(Database.historyOf(row.commitMicros()), row.pos());

@@ -289,10 +289,14 @@ final class Excuses {
 
   /** Whether any log, record or state has ever been lost, or the table copied afresh. */
   boolean hasBeenDisturbed(TableName table) {
+    return hasLostRecords(table) || database.expiredMicros >= 0;
+  }
+
+  /** The same, but for the source's log. */
+  boolean hasLostRecords(TableName table) {
     return anyLoss()
         || !blankMicros.isEmpty()
         || freshMicros.containsKey(table)
-        || database.expiredMicros >= 0
         || database.restoredMicros >= 0;
   }
 

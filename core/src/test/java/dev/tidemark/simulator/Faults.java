@@ -204,6 +204,7 @@ final class Faults {
           withPlacement(placement -> {
             Oracle.LaneId lane = new Oracle.LaneId(placement.table(), 0);
             excuses.expire(placement.table());
+            database.recopied.add(placement.table());
             broker.expiredRecords.put(lane, broker.oracle.mirror(lane).records.size() / 2);
           });
     }

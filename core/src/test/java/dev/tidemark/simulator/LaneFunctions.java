@@ -7,6 +7,7 @@ import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.TableName;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,17 @@ final class LaneFunctions {
 
   private final Map<TableName, Map<RowHasher.Cells, RowHasher>> named = new HashMap<>();
   private final Map<List<Integer>, RowHasher> byKey = new HashMap<>();
+  private final Set<List<Long>> laneColumns = new HashSet<>();
   private final Map<List<Object>, Capture> starts = new HashMap<>();
   private final Map<List<Object>, Set<RowHasher>> fitting = new HashMap<>();
 
   void named(Capture capture) {
+    if (capture.hashes() != null && capture.placement().lanes() > 1) {
+      capture
+          .hashes()
+          .lane()
+          .forEach(id -> laneColumns.add(List.of(capture.shape().relation(), (long) id)));
+    }
     if (capture.shape().key().isEmpty() && capture.hashes() != null) {
       List<Integer> places =
           capture.hashes().lane().stream().map(capture.shape()::placeOf).toList();
@@ -36,6 +44,11 @@ final class LaneFunctions {
           .computeIfAbsent(capture.name(), _ -> new LinkedHashMap<>())
           .computeIfAbsent(cells, _ -> new RowHasher(cells, cells));
     }
+  }
+
+  /** Whether this column has ever been among those that pick a row's lane. */
+  boolean hasDealtBy(long relation, int column) {
+    return laneColumns.contains(List.of(relation, (long) column));
   }
 
   /** A table that is swapped in gets its lane columns from the relay, before any start. */

@@ -65,6 +65,11 @@ final class Oracle implements Judge {
     /** That of its shard's last report at which it had nothing parked. */
     int deliveredHistory;
 
+    /** How many of the lane's records in the schemas topic it has applied. */
+    int toldRecords;
+
+    boolean isAltered;
+
     /** Its shard's epoch at its last record, and how often pos has fallen. */
     int epoch;
 
@@ -76,6 +81,8 @@ final class Oracle implements Judge {
       copy.counts.putAll(counts);
       copy.emptied.putAll(emptied);
       copy.seq = seq;
+      copy.toldRecords = toldRecords;
+      copy.isAltered = isAltered;
       copy.pos = pos;
       copy.closed = closed;
       copy.progress = progress;
@@ -90,9 +97,16 @@ final class Oracle implements Judge {
       return copy;
     }
 
-    /** The row that a delete by Kafka key takes away; any other image as it is. */
-    private static Slice held(Map<Slice, Long> counts, Slice image) {
-      if (image == null || counts.containsKey(image) || !image.text().contains("{\"")) {
+    /**
+     * The row that a delete by Kafka key takes away; any other image as it is. The deletes of
+     * given-up records also go by key, and have the rows as they were before any alteration.
+     */
+    private Slice held(Map<Slice, Long> counts, OutputRow delete) {
+      Slice image = delete.before();
+      boolean mayBeOlder = isAltered && LabelOracle.isEmptying(delete.origin());
+      if (image == null
+          || counts.containsKey(image)
+          || !(mayBeOlder || image.text().contains("{\""))) {
         return image;
       }
       return counts.keySet().stream()
@@ -113,10 +127,10 @@ final class Oracle implements Judge {
       boolean findsNothing =
           row.op() == Op.DELETE
               && LabelOracle.isEmptying(row.origin())
-              && !counts.containsKey(held(counts, row.before()))
-              && emptied.containsKey(held(emptied, row.before()));
+              && !counts.containsKey(held(counts, row))
+              && emptied.containsKey(held(emptied, row));
       Map<Slice, Long> from = findsNothing ? emptied : counts;
-      add(from, held(from, row.before()), -row.count());
+      add(from, held(from, row), -row.count());
       add(counts, row.after(), row.count());
     }
 
@@ -177,6 +191,8 @@ final class Oracle implements Judge {
 
   final Excuses excuses;
 
+  private final Map<LaneId, Alterations> alterations = new HashMap<>();
+
   /** Whether the config says {@code on_drop = "ignore"}. */
   boolean ignoresDrops;
 
@@ -203,6 +219,10 @@ final class Oracle implements Judge {
 
   LaneFunctions laneFunctions() {
     return database.laneFunctions;
+  }
+
+  Alterations alterations(LaneId id) {
+    return alterations.computeIfAbsent(id, _ -> new Alterations());
   }
 
   Mirror mirror(LaneId id) {
@@ -243,6 +263,15 @@ final class Oracle implements Judge {
     Mirror mirror = mirror(sent.id());
     beginAtBase(sent.id(), mirror, row.seq() - 1);
     mirror.reach(row.seq() - 1, emptiedSinks);
+    alterations(sent.id()).applyTo(mirror, row.seq(), row.pos());
+    require(
+        row.op() != Op.ALTER || alterations(sent.id()).hasAt(row.seq(), row.alteration()),
+        "the schemas topic tells otherwise: %s",
+        sent);
+    require(
+        row.origin() != Change.Origin.RECOPY || mayBeCopiedAgain(sent.id().table()),
+        "a lane is emptied though its rows could be altered: %s",
+        sent);
     boolean truncate = row.op() == Op.TRUNCATE;
     boolean inOrder = mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos;
     boolean jump = (truncate || !canTruncate) && row.seq() > mirror.seq + 1;
@@ -305,6 +334,14 @@ final class Oracle implements Judge {
           row.commitMicros() == 0 ? IntStream.rangeClosed(since, present) : IntStream.of(named);
       compare(sent.id(), mirror, sent.lanes(), row.pos(), true, possible);
     }
+  }
+
+  private boolean mayBeCopiedAgain(TableName table) {
+    return database.recopied.contains(table)
+        || database.hasRenamed(table)
+        || database.hasLostATable(table)
+        || database.hasSecrets
+        || excuses.hasLostRecords(table);
   }
 
   /** Whether the record corrects a lane's rows or empties the lane. */
@@ -412,6 +449,9 @@ final class Oracle implements Judge {
           && !excuses.givenUp.covers(id.table(), report.pos())
           // Its deletes were of what the topic still has, and a truncate or a stop is to follow.
           && !lane.doubted()
+          // DDL has interrupted the deletes of a fresh copy, which count afresh as they begin
+          // again.
+          && !(lane.retracting() && lane.freshSeq() == lane.firstSeq())
           && !afresh) {
         require(mirror.counts.isEmpty(), "rows are left below first_seq: %s", lane);
       }
@@ -491,7 +531,7 @@ final class Oracle implements Judge {
             lane.seq() == mirror.seq && mirror.closed && countsAll(id, report),
             "progress is off: %s",
             lane);
-        require(lane.digest().equals(digest(mirror)), "the digest is off: %s", lane);
+        require(hasDigest(lane, mirror), "the digest is off: %s", lane);
         Set<RowHasher> fits =
             compare(
                 id,
@@ -595,6 +635,7 @@ final class Oracle implements Judge {
   private void count(LaneId id, long throughSeq) {
     while (next(id) != null && next(id).row().seq() <= throughSeq) {
       counted.get(id).reach(next(id).row().seq() - 1, emptiedSinks);
+      alterations(id).applyTo(counted.get(id), next(id).row().seq(), next(id).row().pos());
       counted.get(id).apply(next(id));
     }
   }
@@ -614,6 +655,10 @@ final class Oracle implements Judge {
   /** Returns the lane functions under which it is right. */
   private Set<RowHasher> compare(
       LaneId id, Mirror mirror, int lanes, long pos, boolean whole, IntStream possible) {
+    if (!canTruncate) {
+      // No record stands for an alteration, and none may have followed it yet.
+      alterations(id).applyTo(mirror, mirror.seq + 1, pos);
+    }
     Map<Slice, Long> output = mirror.counts;
     Map<Slice, Long> expected = Map.of();
     Set<RowHasher> fits = new HashSet<>();
@@ -640,12 +685,23 @@ final class Oracle implements Judge {
         "%s at %d (whole: %b) is off by %s".formatted(id, pos, whole, text(surplus)));
   }
 
-  private static Digest digest(Mirror mirror) {
-    Digest digest = Digest.EMPTY;
-    for (Map.Entry<Slice, Long> row : mirror.counts.entrySet()) {
-      digest = digest.plus(row.getKey(), row.getValue());
+  /** Once the rows have been altered, it is the sum of the records as they were written. */
+  private static boolean hasDigest(LaneProgress lane, Mirror mirror) {
+    Digest sum = Digest.EMPTY;
+    if (lane.digest().alterations() == 0) {
+      for (Map.Entry<Slice, Long> row : mirror.counts.entrySet()) {
+        sum = sum.plus(row.getKey(), row.getValue());
+      }
+      return lane.digest().equals(sum);
     }
-    return digest;
+    for (Sent sent : mirror.records) {
+      OutputRow row = sent.row();
+      if (row.seq() >= lane.firstSeq()) {
+        sum = row.before() == null ? sum : sum.plus(row.before(), -row.count());
+        sum = row.after() == null ? sum : sum.plus(row.after(), row.count());
+      }
+    }
+    return lane.digest().hasSumOf(sum);
   }
 
   private static List<String> text(Map<Slice, Long> counts) {

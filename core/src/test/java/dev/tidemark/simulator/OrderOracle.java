@@ -45,7 +45,11 @@ final class OrderOracle {
 
     Commit commit = commitOf(sent);
     Database.Write write = database.writes(commit.history, commit.table).get(row.pos());
-    if (write == null || row.origin() != null || row.op() == Op.READ || row.op() == Op.TRUNCATE) {
+    if (write == null
+        || row.origin() != null
+        || row.op() == Op.READ
+        || row.op() == Op.TRUNCATE
+        || row.op() == Op.ALTER) {
       return;
     }
 

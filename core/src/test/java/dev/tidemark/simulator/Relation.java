@@ -16,6 +16,11 @@ import java.util.stream.IntStream;
 
 /** A simulated table. A row is (chunk value, payload, extra columns); rows have hidden ids. */
 final class Relation {
+  /** The chunk value and the payload, which are never dropped. */
+  static final int FIXED_COLUMNS = 2;
+
+  record Field(int id, String name) {}
+
   final long id;
   final boolean indexed;
   boolean keyed;
@@ -24,8 +29,13 @@ final class Relation {
   boolean staysUnique;
 
   TableName name;
-  int columns = 2;
-  int renames;
+  final List<Field> fields = new ArrayList<>();
+
+  /** The column of the index, if there is one. It goes with that column. */
+  int indexedId = 1;
+
+  private int lastId;
+  private int renames;
   long file;
   boolean published;
   boolean usable = true;
@@ -52,11 +62,26 @@ final class Relation {
     this.name = name;
     this.keyed = keyed;
     this.indexed = indexed;
+    fields.add(newField());
+    fields.add(newField());
+  }
+
+  Field newField() {
+    lastId++;
+    return new Field(lastId, "c" + lastId + "_" + renames);
+  }
+
+  void renameAll() {
+    renames++;
+    fields.replaceAll(field -> new Field(field.id, "c" + field.id + "_" + renames));
   }
 
   Relation copy() {
     Relation copy = new Relation(id, name, keyed, indexed);
-    copy.columns = columns;
+    copy.fields.clear();
+    copy.fields.addAll(fields);
+    copy.indexedId = indexedId;
+    copy.lastId = lastId;
     copy.staysUnique = staysUnique;
     copy.secrets.addAll(secrets);
     copy.renames = renames;
@@ -73,16 +98,16 @@ final class Relation {
   }
 
   int layout() {
-    return 1 + columns + 100 * renames;
+    return fields.stream().map(Field::name).toList().hashCode() << 1 | 1;
   }
 
   Shape shape() {
     List<Column> all =
-        IntStream.range(0, columns)
+        IntStream.range(0, fields.size())
             .mapToObj(index ->
                 new Column(
-                    index + 1,
-                    "c" + index + "_" + renames,
+                    fields.get(index).id,
+                    fields.get(index).name,
                     "bigint",
                     Column.Kind.INTEGER,
                     Column.Order.NUMBER,
@@ -90,7 +115,8 @@ final class Relation {
                     List.of(),
                     null))
             .toList();
-    List<List<Integer>> indexes = indexed ? List.of(List.of(0)) : List.of();
+    int place = fields.stream().map(Field::id).toList().indexOf(indexedId);
+    List<List<Integer>> indexes = indexed && place >= 0 ? List.of(List.of(place)) : List.of();
     return new Shape(name, id, layout(), all, keyed ? List.of(1) : List.of(), indexes)
         .withAttachment(attachment);
   }

@@ -84,7 +84,7 @@ final class Secrets {
       case 1 -> table.secrets.add(column(listed.id(), "old_" + listed.id()));
       default -> {
         // The table ends with the names that it had, and the secret under a captured one.
-        if (table.columns > 2 && table.secrets.isEmpty()) {
+        if (table.fields.size() > Relation.FIXED_COLUMNS && table.secrets.isEmpty()) {
           String name = table.shape().columns().getLast().name();
           application.dropLastColumn(table);
           table.secrets.add(listed);

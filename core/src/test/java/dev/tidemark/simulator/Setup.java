@@ -56,8 +56,10 @@ record Setup(
     toml.append("[tables.\"public.*\"]\n");
     if (ignoresDrops) {
       toml.append("on_drop = \"ignore\"\n");
-      toml.append(world.pick(List.of("", "on_schema_change = \"copy\"\n")));
     }
+    toml.append(
+        world.pick(
+            List.of("", "on_schema_change = \"copy\"\n", "on_schema_change = \"evolve\"\n")));
     if (secrets) {
       toml.append("exclude_columns = [\"%s\"]\n".formatted(Secrets.LISTED));
     }

@@ -49,6 +49,12 @@ class ShortcutsTest {
         "merge/merger/Merger",
         "markTable(created);",
         "if (gap.save() == null || next.version() > 0) { markTable(created); }"),
+    KEEP_WINDOWS_ACROSS_AN_ALTER(
+        "merge/merger/Evolution", "lane.goOnAltered(table.get());", "lane.setTable(table.get());"),
+    CHOOSE_LANES_BY_NAME(
+        "model/table/TableRecord",
+        "return keptHashes(shape)",
+        "return Optional.<RowHashes>empty()"),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneLifecycle",

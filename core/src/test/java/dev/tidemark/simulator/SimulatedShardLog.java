@@ -22,6 +22,8 @@ import dev.tidemark.output.Op;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Recorder;
+import dev.tidemark.output.SchemaJson;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -247,6 +249,11 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
         .oracle
         .laneFunctions()
         .named(lane.earlyShape() == null ? capture : capture.with(lane.earlyShape(), List.of()));
+    // Output follows from the journal, so it does no harm to show this before its commit.
+    Recorder recorder = new Recorder(capture);
+    SchemaJson.write(lane, seq, pos, recorder);
+    topics.schemas.add(recorder.records.getFirst().value());
+    broker.oracle.alterations(new Oracle.LaneId(capture.name(), lane.index())).add(lane, seq, pos);
     afterNextCommit(() -> broker.describedSeq = Math.max(broker.describedSeq, seq));
     if (lane.lastReport() != null) {
       afterNextCommit(() -> broker.judge.endings().add(lane.lastReport()));
@@ -275,6 +282,10 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   }
 
   private static OutputRow emission(Change change) {
+    if (change.alteration() != null) {
+      return new OutputRow(
+          change.seq(), change.pos(), Op.ALTER, 0, null, null, 0, 0, null, change.alteration());
+    }
     Op op =
         change.before() == null
             ? (change.after() == null ? Op.TRUNCATE : Op.INSERT)

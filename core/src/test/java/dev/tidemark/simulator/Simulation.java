@@ -49,11 +49,13 @@ public final class Simulation {
     hangsReads = seed % 11 < 3;
     database = new Database(world);
     database.hasSecrets = setup.config().excludesColumns();
+    database.migrates = seed % 2 == 0;
     broker =
         new Broker(
             world, new Oracle(world, database, setup.canTruncate()), setup.config().shards());
     broker.keyOracle.allowsTruncateEvents = setup.allowsTruncateEvents();
     broker.oracle.ignoresDrops = setup.ignoresDrops();
+
     network = new Network(broker);
     application = new Application(world, database, setup.rows(), setup.keyedRate());
     secrets = new Secrets(this);
@@ -144,6 +146,9 @@ public final class Simulation {
     faults.schedule();
     if (hangsReads) {
       new HungReads(world, database).schedule();
+    }
+    if (database.migrates) {
+      new Migrations(this).schedule(world.pick(List.of(100, 400, 1500)));
     }
     if (database.hasSecrets) {
       secrets.attend();

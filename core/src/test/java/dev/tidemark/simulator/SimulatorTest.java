@@ -19,6 +19,13 @@ class SimulatorTest {
 
   private static final List<String> RARE_BRANCHES =
       List.of(
+          "ALTER",
+          "column dropped and added under one name",
+          "migration while COPYING",
+          "migration while FAILED",
+          "migration while LIVE",
+          "migration while PENDING",
+          "migration while REPAIRING",
           "append lost",
           "arrival ELSEWHERE",
           "arrival NONE",

@@ -55,6 +55,7 @@ public final class LiveWait implements AutoCloseable {
 
   private final Config config;
   private final Control control;
+  private boolean evolves;
 
   public LiveWait(Config config) {
     this.config = config;
@@ -97,6 +98,7 @@ public final class LiveWait implements AutoCloseable {
       tables = session.list().stream().filter(table -> config.includes(table.name())).toList();
       pos = Control.present(session);
     }
+    evolves = control.pipeline().catalog().evolves();
     long relistNanos = System.nanoTime() + LIST_INTERVAL.toNanos();
     // Even with no time left, a healthy cluster gets the moment it needs to show itself.
     long patienceNanos = System.nanoTime() + Duration.ofSeconds(2).toNanos();
@@ -251,7 +253,7 @@ public final class LiveWait implements AutoCloseable {
     return lane.state() == TableState.LIVE
         && lane.relation() == table.relation()
         && config
-            .settings(table.name(), table.parents(), List.of(lane))
+            .settings(table.name(), table.parents(), List.of(lane), evolves)
             .areInForce(lane.settings());
   }
 

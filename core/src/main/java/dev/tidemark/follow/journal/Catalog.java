@@ -67,6 +67,11 @@ public interface Catalog extends GateStore {
   /** Each name's record, in the order of their latest writes. Those that are archived lack. */
   Map<TableName, TableRecord> tables();
 
+  /** As {@link History#evolves}. A pipeline that is not bound yet will be a new one. */
+  default boolean evolves() {
+    return binding().map(Binding::history).orElse(History.FIRST).evolves();
+  }
+
   /** Offers records, as to {@code TableRecords.write}, and returns {@link #tables} after that. */
   Map<TableName, TableRecord> write(List<TableRecord> records);
 

@@ -1,6 +1,5 @@
 package dev.tidemark.merge.merger;
 
-import dev.tidemark.model.row.Digest;
 import dev.tidemark.output.RecordFlags;
 
 /** Stops a lane whose records Kafka has lost, until a mark brings a base for its seq. */
@@ -19,7 +18,7 @@ final class Damage {
     if (lane.work() instanceof Work.Retired
         && lane.output.isStarted()
         && !lane.output.isLeft()
-        && lane.output.emitter.save().digest().equals(Digest.EMPTY)) {
+        && lane.output.emitter.save().digest().holdsNoRows()) {
       oweRowsAgain(lane.output);
     }
     lane.interrupt(soundPos);

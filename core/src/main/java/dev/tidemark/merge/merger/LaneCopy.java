@@ -51,7 +51,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
       long estimatedRows) {}
 
   /**
-   * @param truncatedBy the transaction whose truncate began the generation, or zero
+   * @param truncatedBy the transaction whose truncate or alteration began the generation, or zero
    */
   record Saved(
       Terms terms,
@@ -78,6 +78,30 @@ final class LaneCopy implements CopyView, AutoCloseable {
       long barrier = ended == null ? 0 : ended.barrier();
       boolean past = ended == null || ended.pastBarrier();
       return new Saved(terms, barrier, past, null, List.of(), 0, 0, Windows.Saved.NONE, txid);
+    }
+
+    /**
+     * The DDL has waited for all of the table's writers. So a read that sees it has every earlier
+     * change, and the windows can go. What is covered stays so.
+     */
+    Saved afterAlteration(long generation, long txid) {
+      Terms next =
+          new Terms(
+              generation,
+              terms.mode(),
+              terms.frozen(),
+              terms.estimatedBytes(),
+              terms.estimatedRows());
+      return new Saved(
+          next,
+          barrier,
+          pastBarrier,
+          regions,
+          covered,
+          copiedRows,
+          copiedBytes,
+          Windows.Saved.NONE,
+          txid);
     }
   }
 
@@ -145,6 +169,19 @@ final class LaneCopy implements CopyView, AutoCloseable {
   /** Takes its place under a shape in which the rows mean the same. */
   LaneCopy reshaped(Capture next) {
     return new LaneCopy(lane, next, save(), windows);
+  }
+
+  /**
+   * Whether it can go on once its rows are altered to this capture, in which each must be covered
+   * as it was. A repair begins again.
+   */
+  boolean survives(Capture next) {
+    return mode == Mode.FRESH
+        && next.chunkColumns().size() == capture.chunkColumns().size()
+        && !next.reorders(capture)
+        && (next.hasAxisOf(capture)
+            || coverage.covered().stream()
+                .allMatch(chunk -> chunk.equals(Chunk.of(chunk.range()))));
   }
 
   Mode mode() {

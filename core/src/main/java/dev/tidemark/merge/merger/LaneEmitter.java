@@ -1,9 +1,14 @@
 package dev.tidemark.merge.merger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.blob.LargeRow;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
@@ -21,8 +26,22 @@ final class LaneEmitter {
   /** Consumers tell this jump from a loss by its size, which docs/formats.md gives. */
   private static final long STRAY_SEQS = 400_000;
 
-  record Saved(long seq, long earlySeq, long firstSeq, Digest digest) {
+  /**
+   * @param largeRows whether any row since the first seq has had a blob, or come close to needing
+   *     one
+   */
+  record Saved(
+      long seq,
+      long earlySeq,
+      long firstSeq,
+      Digest digest,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean largeRows) {
     static final Saved NEW = new Saved(0, 0, 1, Digest.EMPTY);
+
+    Saved(long seq, long earlySeq, long firstSeq, Digest digest) {
+      this(seq, earlySeq, firstSeq, digest, false);
+    }
   }
 
   private final class HeldChange implements Consumer<RecordFlags> {
@@ -45,6 +64,7 @@ final class LaneEmitter {
   private long earlySeq;
   private long firstSeq;
   private Digest digest;
+  private boolean largeRows;
   private @Nullable Consumer<RecordFlags> held;
 
   LaneEmitter(ShardContext shard, Saved saved) {
@@ -53,7 +73,7 @@ final class LaneEmitter {
   }
 
   Saved save() {
-    return new Saved(seq, earlySeq, firstSeq, digest);
+    return new Saved(seq, earlySeq, firstSeq, digest, largeRows);
   }
 
   /** Goes on from these, as a forgotten table's namesake does. */
@@ -62,6 +82,7 @@ final class LaneEmitter {
     earlySeq = saved.earlySeq();
     firstSeq = saved.firstSeq();
     digest = saved.digest();
+    largeRows = saved.largeRows();
   }
 
   void change(
@@ -72,6 +93,7 @@ final class LaneEmitter {
       @Nullable Slice otherHalf) {
     digest = before == null ? digest : digest.plus(before, -1);
     digest = after == null ? digest : digest.plus(after, 1);
+    largeRows = largeRows || (after != null && LargeRow.isNearlyOne(after));
     Change change = inTransaction(take(1), before, after, origin);
     hold(new HeldChange(lane, otherHalf == null ? change : change.withOtherHalf(otherHalf)));
   }
@@ -79,6 +101,7 @@ final class LaneEmitter {
   /** A repair's replacement of one row by another, which no source transaction made. */
   void correct(Lane lane, Slice before, Slice after) {
     digest = digest.plus(before, -1).plus(after, 1);
+    largeRows = largeRows || LargeRow.isNearlyOne(after);
     Change change =
         new Change(take(1), shard.pos(), before, after, 0, micros(), Change.Origin.REPAIR);
     hold(new HeldChange(lane, change));
@@ -92,6 +115,7 @@ final class LaneEmitter {
 
   void rows(Lane lane, Segment rows, Change.@Nullable Origin origin) {
     digest = digest.plus(rows.digest());
+    rows.forEach((image, _) -> largeRows = largeRows || LargeRow.isNearlyOne(image));
     boolean counts = lane.capture().settings().format().hasCounts();
     long first = take(counts ? rows.entries() : rows.copies());
     CopiedRows copied =
@@ -109,7 +133,19 @@ final class LaneEmitter {
     hold(new HeldChange(lane, change));
   }
 
+  /**
+   * {@code lane} has the new shape. An alteration counts only if there are records for it to alter.
+   */
+  void alter(Lane lane, Alteration alteration) {
+    digest = seq < firstSeq ? digest : digest.altered();
+    schema(lane.altered(alteration), null);
+    if (lane.capture().settings().format().hasAlter()) {
+      hold(new HeldChange(lane, Change.altering(take(1), shard.pos(), alteration)));
+    }
+  }
+
   void countAfresh() {
+    largeRows = false;
     digest = Digest.EMPTY;
     firstSeq = seq + 1;
   }

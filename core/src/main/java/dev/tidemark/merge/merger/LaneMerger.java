@@ -67,6 +67,7 @@ final class LaneMerger {
     LaneCopy copy = lane.copy();
     if (copy != null
         && copy.capture().shape().relation() == row.relation()
+        && copy.capture().shape().layout() == row.layout()
         && lane.shard.pos() >= copy.generation()) {
       Half before = half(lane, copy, change.before());
       Half after = half(lane, copy, change.after());

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.copy.task.Repair.Abandoned;
-import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.Tombstone;
@@ -142,8 +141,7 @@ final class LaneOutput {
           case Count.Lost lost -> lost.read();
           case Count.GivenUp given ->
               given.records().partial()
-                  || (given.records().spares(last)
-                      && !emitter.save().digest().equals(Digest.EMPTY));
+                  || (given.records().spares(last) && !emitter.save().digest().holdsNoRows());
           default -> count instanceof Count.Unreadable;
         };
   }
@@ -186,7 +184,7 @@ final class LaneOutput {
         && !isLeft
         && removal != Origin.RECOPY
         && count instanceof Count.Exact
-        && !emitter.save().digest().equals(Digest.EMPTY);
+        && !emitter.save().digest().holdsNoRows();
   }
 
   /** What its deletes say, from the start of a retraction to its end. */
@@ -209,7 +207,7 @@ final class LaneOutput {
 
   /** Any rows stay with their consumers, although no table is behind them any more. */
   void leaveRows() {
-    isLeft |= !(count instanceof Count.Exact) || !emitter.save().digest().equals(Digest.EMPTY);
+    isLeft |= !(count instanceof Count.Exact) || !emitter.save().digest().holdsNoRows();
   }
 
   /** An earlier table of its name has left rows, which this lane does not count. */
@@ -309,7 +307,7 @@ final class LaneOutput {
     }
     LaneEmitter.Saved emitted = emitter.save();
     Long neededSeq = emitted.firstSeq();
-    if (emitted.digest().equals(Digest.EMPTY)) {
+    if (emitted.digest().holdsNoRows()) {
       neededSeq = isStarted() && !isLeft ? (Long) 0L : null;
     }
     // What an earlier fresh copy has left lies below the first seq.
@@ -333,7 +331,7 @@ final class LaneOutput {
       Abandoned owed;
       if (paid != null && delivered.firstSeq() <= paid.firstSeq()) {
         owed = paid.records();
-      } else if (!delivered.digest().equals(Digest.EMPTY)) {
+      } else if (!delivered.digest().holdsNoRows()) {
         owed = new Abandoned(fromSeq, delivered.firstSeq(), false, 0);
       } else if (emitter.save().seq() > delivered.seq()) {
         owed = Abandoned.afterNoRows(fromSeq, delivered.firstSeq(), delivered.seq());
@@ -379,6 +377,14 @@ final class LaneOutput {
   /** Whether records of this capture cannot follow without a truncate, as none of its rows show. */
   boolean owesTruncate(Capture next) {
     return freshSeq != 0 && next.settings().format().hasTruncate();
+  }
+
+  /** Gives its rows the columns of the capture that follows. */
+  void alter(Evolution evolution) {
+    setCapture(evolution.next());
+    if (!evolution.alteration().isEmpty()) {
+      emitter.alter(lane(), evolution.alteration());
+    }
   }
 
   /** Passes the source's own {@code TRUNCATE} on, in a format that has truncates. */
@@ -449,7 +455,7 @@ final class LaneOutput {
           deletes.seq() < deletes.firstSeq() ? null : new Paid(deletes.firstSeq(), given.records());
       // Those of abandoned rows do not add up to nothing.
       leave();
-    } else if (emitter.save().digest().equals(Digest.EMPTY)) {
+    } else if (emitter.save().digest().holdsNoRows()) {
       cleared();
     } else {
       // Siblings have taken some of its keys, which a consumer of this table alone must drop.
@@ -460,7 +466,7 @@ final class LaneOutput {
 
   /** Its records add up to nothing, although those of other lanes may not. */
   void foundEmpty() {
-    if (count instanceof Count.Exact && emitter.save().digest().equals(Digest.EMPTY)) {
+    if (count instanceof Count.Exact && emitter.save().digest().holdsNoRows()) {
       cleared();
     }
   }

@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Change.Origin;
 import java.util.List;
 import java.util.Optional;
@@ -36,10 +37,13 @@ final class LaneStarter {
       return;
     }
     Capture own = lane.table().capture();
-    if (own.shape().layout() == next.shape().layout() && !next.hasLanesOf(own)) {
+    // That setting decides how they deal after DDL.
+    Settings settings = own.settings().withEvolves(next.settings().evolves());
+    if (own.shape().layout() == next.shape().layout()
+        && !(next.hasLanesOf(own)
+            && (settings.equals(own.settings()) || own.placement().lanes() == 1))) {
       lane.freeze();
-      lane.setTable(
-          new Capture(own.shape(), own.placement(), own.settings(), List.of(), next.hashes()));
+      lane.setTable(new Capture(own.shape(), own.placement(), settings, List.of(), next.hashes()));
     }
   }
 
@@ -60,11 +64,19 @@ final class LaneStarter {
     follow(lane, start);
     Origin why = leaveEarlierRows(output, start);
     boolean goesOn = output.count() instanceof Count.Exact && !output.owesTruncate(next);
-    Capture emitted = output.isStarted() ? output.capture() : null;
+    Optional<Evolution> evolution = Evolution.atStart(output, next);
+    Capture emitted =
+        evolution.map(Evolution::next).orElse(output.isStarted() ? output.capture() : null);
+    // Rows that can be altered stand until a repair has found out which of them differ.
+    Rows rows =
+        evolution.isPresent() && output.rows() == Rows.OUTDATED ? Rows.STANDING : output.rows();
     StartPlan.Facts facts =
-        new StartPlan.Facts(
-            emitted, output.rows(), hasOwnRows, goesOn, output.isClosedTo(next), why);
-    carryOut(lane, StartPlan.of(facts, next), start);
+        new StartPlan.Facts(emitted, rows, hasOwnRows, goesOn, output.isClosedTo(next), why);
+    StartPlan plan = StartPlan.of(facts, next);
+    if (plan instanceof StartPlan.Repair) {
+      evolution.ifPresent(output::alter);
+    }
+    carryOut(lane, plan, start);
   }
 
   /** Has the lane take the table's changes, with its seq above any that were lost. */

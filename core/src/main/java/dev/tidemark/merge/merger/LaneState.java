@@ -309,6 +309,19 @@ final class LaneState {
     copy = new LaneCopy(this, table().capture(), LaneCopy.Saved.afterTruncate(terms, ended, txid));
   }
 
+  /**
+   * Begins a generation in which it is live as before, or its copy goes on where it was. No mark or
+   * read that knew the former columns counts in it.
+   */
+  void goOnAltered(Capture next) {
+    LaneCopy.Saved ended = copy == null ? null : copy.save();
+    move(ended == null ? Work.Step.COMPLETE : Work.Step.COPY);
+    setTable(next);
+    if (ended != null) {
+      copy = new LaneCopy(this, next, ended.afterAlteration(generation, shard.transaction.txid()));
+    }
+  }
+
   /** Begins a generation that deletes its rows. */
   void beginRetraction() {
     dropCopies();

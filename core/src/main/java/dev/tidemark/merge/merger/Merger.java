@@ -448,7 +448,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     for (Fingerprint now : heartbeat.fingerprints()) {
       for (LaneState lane : lanes.of(now.relation())) {
         if (lane.follows(now.relation())) {
-          apply(lane, _ -> SourceChanges.inspected(lane, now));
+          apply(lane, _ -> SourceChanges.inspected(lane, now, heartbeat.token()));
         }
       }
     }

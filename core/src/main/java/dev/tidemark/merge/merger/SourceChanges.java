@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
@@ -12,7 +13,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
-/** Decides what truncates and DDL mean for a lane. DDL never takes a row back. */
+/**
+ * Decides what truncates and DDL mean for a lane. DDL never takes a row back, but may alter them
+ * all.
+ */
 final class SourceChanges {
   private SourceChanges() {}
 
@@ -169,8 +173,12 @@ final class SourceChanges {
   }
 
   /** A change that the log announced has ended the generation already. This finds any other. */
-  static void inspected(LaneState lane, Fingerprint now) {
+  static void inspected(LaneState lane, Fingerprint now, Token takenAfter) {
     Fingerprint before = lane.fingerprint();
+    if (before != null && before.alteredBy() != 0 && !takenAfter.sees(before.alteredBy())) {
+      return;
+    }
+
     lane.setFingerprint(now.withoutEnums());
     boolean current = lane.mirrorsItsTable();
     if (current && before != null && !now.continues(before)) {
@@ -199,11 +207,16 @@ final class SourceChanges {
     switch (altered.now()) {
       // Only a start brings in a column that was withheld. The emitted rows lack its values, so it
       // must not pass for a new one, and it is not for a relay to decide that it may be emitted.
-      case Description.Usable(Shape shape) when hasName ->
-          reshape(
-              lane,
-              shape.withPriorColumns(null),
-              altered.imagesChanged() || shape.wasWiderThan(known));
+      case Description.Usable(Shape shape) when hasName -> {
+        Evolution evolution = Evolution.logged(lane, shape).orElse(null);
+        if (evolution == null) {
+          reshape(lane, shape.bare(), altered.imagesChanged() || shape.wasWiderThan(known));
+        } else if (evolution.alteration().isEmpty()) {
+          reshape(lane, shape.bare(), false);
+        } else {
+          evolution.follow(lane);
+        }
+      }
       case Description.Refused(_, String reason) when hasName -> {
         if (!lane.work().awaitsOperator()) {
           lane.move(new Work.Failed(reason, true, 0));
@@ -261,7 +274,9 @@ final class SourceChanges {
     }
     if (!sameRows) {
       invalidate(lane);
-    } else if (leaves || !lane.mirrorsItsTable() || (lane.copy() != null && reorders(old, shape))) {
+    } else if (leaves
+        || !lane.mirrorsItsTable()
+        || (lane.copy() != null && old.with(shape, old.chunkColumns()).reorders(old))) {
       lane.freeze();
     }
     redefine(lane, shape, sameRows && !leaves);
@@ -287,18 +302,6 @@ final class SourceChanges {
         output.describe(next);
       }
     }
-  }
-
-  /** Whether bounds chosen under the old shape may cut the table differently now. */
-  private static boolean reorders(Capture old, Shape shape) {
-    for (int index : old.chunkColumns()) {
-      Column column = shape.columns().get(index);
-      if (column.order() != old.shape().columns().get(index).order()
-          || (column.nullable() && old.chunkColumns().size() > 1)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Any rows that were emitted of the table are no longer its rows. */

@@ -26,7 +26,8 @@ sealed interface StartPlan {
   /**
    * All that the choice depends on.
    *
-   * @param emitted the capture of the lane's latest records; null only if it has no rows
+   * @param emitted the capture of the lane's latest records, as an alteration would leave it; null
+   *     only if it has no rows
    * @param hasOwnRows whether the rows are known from this lane, and not only from the table's
    *     others
    * @param goesOn whether records can follow the lane's last one with no truncate or fresh copy

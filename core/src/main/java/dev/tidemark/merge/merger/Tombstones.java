@@ -28,7 +28,7 @@ final class Tombstones {
     LaneEmitter.Saved emitted = lane.output.emitter.save();
     boolean idle =
         lane.state() == TableState.RETIRED || !(lane.hasTable() || lane.output.isInherited());
-    boolean hasRows = !emitted.digest().equals(Digest.EMPTY);
+    boolean hasRows = !emitted.digest().holdsNoRows();
     if (!idle
         || lane.output.count() instanceof Count.Lost
         || !tombstone

@@ -13,6 +13,9 @@ public record Blob(String sha256, long bytes) {
   /** Every piece but the last has this size. Part of the format. */
   public static final int PIECE_BYTES = 512 << 10;
 
+  /** A reference is longer than the hash in it. */
+  static final int LEAST_REFERENCE_BYTES = 64;
+
   private static final Slice PREFIX = Slice.utf8("\0blob:");
 
   /** A part of a blob's text, whose bytes are valid only during the call that is given it. */

@@ -55,6 +55,30 @@ public final class LargeRow implements AutoCloseable {
     Image.cells(firstCells).forEach(this::add);
   }
 
+  /** Whether the row has a blob, or could come to need one by new columns with short values. */
+  public static boolean isNearlyOne(Slice image) {
+    if (image.length() > SAFE_BYTES / 2) {
+      return true;
+    }
+    // Every emitted row comes here, so its cells are passed over in place.
+    byte[] bytes = image.array();
+    for (int at = image.offset(); at < image.end() - Blob.LEAST_REFERENCE_BYTES; ) {
+      int size = 0;
+      for (int shift = 0; ; shift += 7) {
+        byte next = bytes[at++];
+        size |= (next & 0x7F) << shift;
+        if (next >= 0) {
+          break;
+        }
+      }
+      if (size > Blob.LEAST_REFERENCE_BYTES && bytes[at] == 0) {
+        return true;
+      }
+      at += Math.max(0, size - 1);
+    }
+    return false;
+  }
+
   public void add(@Nullable Slice text) {
     if (text == null) {
       cells.add(null);

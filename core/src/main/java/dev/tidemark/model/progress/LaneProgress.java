@@ -313,7 +313,7 @@ public record LaneProgress(
 
   /** Whether consumers may hold rows of a retired lane. */
   public boolean leavesRows() {
-    return closed || !digest.equals(Digest.EMPTY);
+    return closed || !digest.holdsNoRows();
   }
 
   /** The tombstone with this lane counted. What a fresh copy has given up is in no digest. */

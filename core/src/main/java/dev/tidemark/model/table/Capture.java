@@ -40,18 +40,25 @@ public record Capture(
     return placement.table();
   }
 
-  /** After DDL. If rows mean the same under the new shape, they keep their hashes. */
+  /**
+   * After DDL. If rows mean the same under the new shape, they keep their hashes. Where migrations
+   * are followed, they keep their lanes for as long as those columns last, whether or not a lane
+   * has altered them.
+   */
   public Capture with(Shape next, List<Integer> nextChunkColumns) {
     boolean keepsHashes =
         hashes == null
             || (next.continues(shape)
                 && shape.columns().stream().allMatch(column -> next.placeOf(column.id()) >= 0));
     return new Capture(
-        next,
-        placement,
-        settings,
-        nextChunkColumns,
-        keepsHashes ? hashes : RowHashes.choose(next, placement, List.of()));
+        next, placement, settings, nextChunkColumns, keepsHashes ? hashes : hashesAfterDdl(next));
+  }
+
+  private RowHashes hashesAfterDdl(Shape next) {
+    return Optional.ofNullable(hashes)
+        .filter(_ -> settings.evolves())
+        .flatMap(own -> own.keptIn(next))
+        .orElseGet(() -> RowHashes.first(next, placement, settings));
   }
 
   /**
@@ -82,6 +89,21 @@ public record Capture(
             ? bounds.stream().map(next::placeOf).toList()
             : List.of();
     return Optional.of(new Capture(next, placement, settings, places, kept));
+  }
+
+  /**
+   * Whether bounds chosen under {@code old}, for the same chunk columns, may cut the table
+   * differently now.
+   */
+  public boolean reorders(Capture old) {
+    for (int index = 0; index < chunkColumns.size(); index++) {
+      Column column = shape.columns().get(chunkColumns.get(index));
+      if (column.order() != old.shape.columns().get(old.chunkColumns.get(index)).order()
+          || (column.nullable() && chunkColumns.size() > 1)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a row that was altered since {@code old} has its former place on the hash axis. */

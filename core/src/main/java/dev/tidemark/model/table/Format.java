@@ -1,8 +1,8 @@
 package dev.tidemark.model.table;
 
 /**
- * The format of a table's records. Code that depends on it asks one of the three questions here,
- * and leaves the bytes to the format's codec.
+ * The format of a table's records. Code that depends on it asks one of the questions here, and
+ * leaves the bytes to the format's codec.
  */
 public enum Format {
   JSON,
@@ -19,6 +19,11 @@ public enum Format {
    * Capture#takesTruncate} allows an event.
    */
   public boolean hasTruncate() {
+    return this != DEBEZIUM;
+  }
+
+  /** Whether a record can change the columns of all rows. If not, only the schemas topic tells. */
+  public boolean hasAlter() {
     return this != DEBEZIUM;
   }
 

@@ -52,10 +52,10 @@ public record Settings(
         evolves);
   }
 
-  public Settings evolving() {
+  public Settings withEvolves(boolean other) {
     return new Settings(
         format,
-        false,
+        stopOnSchemaChange,
         debeziumSchemas,
         tombstones,
         decimalStrings,
@@ -65,7 +65,7 @@ public record Settings(
         plainKeys,
         keyPrecision,
         truncateEvents,
-        true);
+        other);
   }
 
   /** With another {@link #pipeline} and {@link #plainKeys}, which both shape its Kafka keys. */

@@ -35,9 +35,11 @@ public final class Codecs {
    * although the rows are the same. A key's bytes can include its schema.
    */
   public static boolean changesKeys(Capture old, Capture next) {
-    if (!next.hasLanesOf(old)) {
-      return true;
-    }
+    return !next.hasLanesOf(old) || changesKeyBytes(old, next);
+  }
+
+  /** The same, for rows that are known to keep their lanes. */
+  public static boolean changesKeyBytes(Capture old, Capture next) {
     if (old.isCompacted() || next.isCompacted()) {
       return !DebeziumCodec.haveSameKeys(old, next);
     }

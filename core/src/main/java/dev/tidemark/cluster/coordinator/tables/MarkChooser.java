@@ -121,7 +121,9 @@ final class MarkChooser {
       // of it.
       return new Decision(table.placement(), null, 0);
     }
-    Settings settings = config.settings(table.name(), table.listing().parents(), table.lanes());
+    Settings settings =
+        config.settings(
+            table.name(), table.listing().parents(), table.lanes(), binding.history().evolves());
     if (table.need() == RequiredAction.AUDIT
         && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
       audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));

@@ -136,7 +136,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     if (objection.isPresent()) {
       return new Mark.Blocked(placement, shape.relation(), objection.get(), afterALoss, namesake);
     }
-    Settings settings = config.settings(shape.name(), table.parents(), List.of());
+    Settings settings =
+        config.settings(shape.name(), table.parents(), List.of(), catalog.evolves());
     return new Mark.Created(
         new Capture(
             shape, placement, settings, List.of(), RowHashes.first(shape, placement, settings)),

@@ -68,6 +68,7 @@ public final class TableReconciler implements AutoCloseable {
   private List<TableName> names = List.of();
   private Token listedAfter = new Token(0, List.of());
   private boolean hasListed;
+  private boolean evolves;
   private long nextListMillis = Long.MIN_VALUE;
   private long nextLookMillis = Long.MIN_VALUE;
 
@@ -130,6 +131,7 @@ public final class TableReconciler implements AutoCloseable {
     // It is read first, so that the source is told of all that it says.
     Optional<Catalog.Binding> binding = requireBoundSource();
     long seqBase = binding.map(bound -> bound.history().seqBase()).orElse(0L);
+    evolves = binding.filter(bound -> bound.history().evolves()).isPresent();
     witness.compare();
     included.clear();
     // A table is placed only once it exists. So if the placements are read before the source's
@@ -244,7 +246,8 @@ public final class TableReconciler implements AutoCloseable {
       if (record != null && placement != null && due.isPresent()) {
         List<LaneProgress> lanes = due.get();
         RequiredAction need =
-            RequiredAction.of(table, lanes, config.settings(table.name(), table.parents(), lanes));
+            RequiredAction.of(
+                table, lanes, config.settings(table.name(), table.parents(), lanes, evolves));
         if (need == RequiredAction.AUDIT
             && (topics.refusal(placement).isPresent() || gateKeeper.objects(table.relation()))) {
           need = RequiredAction.RETRY;

@@ -1,0 +1,98 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.model.table.Alteration;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.output.encoding.Codecs;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How a lane's rows get to other columns with none emitted again. See journal/evolve.md.
+ *
+ * @param next the capture of the lane's records once they have been altered
+ */
+record Evolution(Alteration alteration, Capture next) {
+
+  /** Empty if the rows cannot be altered so. A new column that is not {@code added} gets NULL. */
+  static Optional<Evolution> of(Capture old, Shape shape, List<Shape.Added> added) {
+    return Alteration.between(old.shape(), shape, added)
+        .flatMap(alteration ->
+            old.altered(shape, alteration).map(next -> new Evolution(alteration, next)))
+        .filter(evolution -> !old.isLeftBy(shape) && evolution.suitsTheSinksOf(old));
+  }
+
+  /** What a start makes of the rows before it repairs them. */
+  static Optional<Evolution> atStart(LaneOutput output, Capture start) {
+    return start.settings().evolves() && output.isStarted()
+        ? of(output.capture(), start.shape(), List.of())
+        : Optional.empty();
+  }
+
+  /** Empty unless the log says all that this DDL has done to the lane's rows. */
+  static Optional<Evolution> logged(LaneState lane, Shape logged) {
+    LaneOutput output = lane.output;
+    Shape known = lane.table().capture().shape();
+    List<Shape.Added> added = logged.added();
+    if (added == null
+        || !takesAlterations(lane)
+        || !output.capture().shape().equals(known)
+        || logged.wasWiderThan(known)) {
+      return Optional.empty();
+    }
+    Shape shape = logged.withLabelsOf(known.columns());
+    return shape.onlyAlters(known) ? of(output.capture(), shape.bare(), added) : Optional.empty();
+  }
+
+  /** For DDL that is {@link #logged}. The lane goes on where it can, and else awaits a repair. */
+  void follow(LaneState lane) {
+    Capture old = lane.table().capture();
+    Optional<Capture> table = old.altered(next.shape(), alteration);
+    Fingerprint fingerprint = lane.fingerprint();
+    if (fingerprint != null) {
+      lane.setFingerprint(
+          fingerprint.altered(old.shape(), next.shape(), lane.shard.transaction.txid()));
+    }
+
+    // Which of a large row's values are blobs depends on all its others.
+    boolean isExact = !(alteration.changesImages() && lane.output.emitter.save().largeRows());
+    LaneCopy copy = lane.copy();
+    lane.output.alter(this);
+    if (table.isPresent()
+        && isExact
+        && (copy == null ? lane.isLive() : copy.survives(table.get()))) {
+      lane.goOnAltered(table.get());
+    } else {
+      lane.freeze();
+      lane.setTable(old.with(next.shape(), List.of()));
+    }
+  }
+
+  /** A failed table's topic stands still, and rows that are to go are not worth altering. */
+  private static boolean takesAlterations(LaneState lane) {
+    LaneOutput output = lane.output;
+    return output.isStarted()
+        && output.capture().settings().evolves()
+        && output.count() instanceof Count.Exact
+        && (lane.mirrorsItsTable() || lane.work() instanceof Work.Pending)
+        && !output.rows().dropped();
+  }
+
+  /**
+   * With no alter record, a sink must find each row by a key that stays as it is. Nor would it hear
+   * that a retyped column has become NULL.
+   */
+  private boolean suitsTheSinksOf(Capture old) {
+    if (old.settings().format().hasAlter() || alteration.isEmpty()) {
+      return true;
+    }
+    boolean retypes =
+        old.shape().columns().stream()
+            .filter(column -> alteration.drop().contains(column.name()))
+            .map(Column::id)
+            .anyMatch(next.shape().ids()::contains);
+    return old.sinkKey().isPresent() && !retypes && !Codecs.changesKeyBytes(old, next);
+  }
+}
