@@ -235,7 +235,7 @@ final class Application {
       relation.keyed = true;
       boolean rewrites =
           relation.logged.entrySet().stream()
-              .anyMatch(row -> !row.getKey().toString().equals(keyOf(relation, row.getValue())));
+              .anyMatch(row -> !row.getKey().toString().equals(keyOf(row.getValue())));
       if (rewrites) {
         relation.logged.replaceAll((id, _) -> randomRow(relation, id));
         relation.visible.putAll(relation.logged);
@@ -244,7 +244,7 @@ final class Application {
     }
   }
 
-  private static String keyOf(Relation relation, Slice row) {
+  private static String keyOf(Slice row) {
     return Image.values(row, Relation.FIXED_COLUMNS).get(1);
   }
 

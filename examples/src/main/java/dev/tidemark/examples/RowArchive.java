@@ -1,5 +1,8 @@
 package dev.tidemark.examples;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.client.Alteration;
 import dev.tidemark.client.Change;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,9 +13,10 @@ import java.util.Map;
 final class RowArchive {
   record Lane(String table, int index) {}
 
-  record Archived(String table, String identity, Change.Origin why, Map<Object, Long> rows) {}
+  record Archived(
+      String table, String identity, Change.Origin why, Map<Map<String, Object>, Long> rows) {}
 
-  final Map<Lane, Map<Object, Long>> present = new HashMap<>();
+  final Map<Lane, Map<Map<String, Object>, Long>> present = new HashMap<>();
   final List<Archived> archive = new ArrayList<>();
 
   void apply(Change change) {
@@ -20,15 +24,24 @@ final class RowArchive {
     String identity = change.schema().identity();
     switch (change.op()) {
       case TRUNCATE -> {
-        Map<Object, Long> rows = present.remove(lane);
+        Map<Map<String, Object>, Long> rows = present.remove(lane);
         if (rows != null && change.origin() != Change.Origin.SOURCE) {
           archive.add(new Archived(change.table(), identity, change.origin(), rows));
         }
       }
+      case ALTER -> {
+        Map<Map<String, Object>, Long> rows = new HashMap<>();
+        Alteration alteration = requireNonNull(change.alteration());
+        present
+            .getOrDefault(lane, Map.of())
+            .forEach((row, count) -> rows.merge(alteration.apply(row), count, Long::sum));
+        present.put(lane, rows);
+      }
       case LIVE ->
           archive.removeIf(old -> old.why == Change.Origin.RECOPY && old.identity.equals(identity));
       default -> {
-        Map<Object, Long> rows = present.computeIfAbsent(lane, unused -> new HashMap<>());
+        Map<Map<String, Object>, Long> rows =
+            present.computeIfAbsent(lane, unused -> new HashMap<>());
         if (change.before() != null) {
           rows.merge(change.before(), -change.count(), (a, b) -> a + b == 0 ? null : a + b);
         }

@@ -228,10 +228,11 @@ class HistoryIT {
     return summary;
   }
 
-  private static void add(Map<String, List<Long>> values, String name, Map<Object, Long> rows) {
+  private static void add(
+      Map<String, List<Long>> values, String name, Map<Map<String, Object>, Long> rows) {
     rows.forEach((row, count) -> {
       assertThat(count).isOne();
-      values.computeIfAbsent(name, _ -> new ArrayList<>()).add((Long) ((Map<?, ?>) row).get("n"));
+      values.computeIfAbsent(name, _ -> new ArrayList<>()).add((Long) row.get("n"));
     });
   }
 

@@ -2,7 +2,6 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.encoding.Codecs;
@@ -80,19 +79,12 @@ record Evolution(Alteration alteration, Capture next) {
         && !output.rows().dropped();
   }
 
-  /**
-   * With no alter record, a sink must find each row by a key that stays as it is. Nor would it hear
-   * that a retyped column has become NULL.
-   */
+  /** With no alter record, a sink must find each row by a key that stays as it is. */
   private boolean suitsTheSinksOf(Capture old) {
     if (old.settings().format().hasAlter() || alteration.isEmpty()) {
       return true;
     }
-    boolean retypes =
-        old.shape().columns().stream()
-            .filter(column -> alteration.drop().contains(column.name()))
-            .map(Column::id)
-            .anyMatch(next.shape().ids()::contains);
-    return old.sinkKey().isPresent() && !retypes && !Codecs.changesKeyBytes(old, next);
+
+    return old.sinkKey().isPresent() && !Codecs.changesKeyBytes(old, next);
   }
 }
