@@ -83,7 +83,7 @@ All nine of its tests then passed once on PostgreSQL 17 and once on 18.
 
 ### After an undecodable transaction
 
-Both of those tests now pass, the first as `anUndecodableCommitCostsNoLaterCommit`. These remainders have not been judged yet.
+Both of those tests now pass, the first as `anUndecodableCommitCostsNoLaterCommit`. [The second check](#the-second-check) judges these remainders.
 
 | case | argument | test |
 |---|---|---|
@@ -92,6 +92,28 @@ Both of those tests now pass, the first as `anUndecodableCommitCostsNoLaterCommi
 | A sound commit lies between two failing ones, on 15 or later, and nobody has `pg_read_all_stats`. | A stream does not say which commit failed, so two look alike. A copy of the slot could tell them apart, if a slot is free. | `LaterCommitsIT.whatASearchMissesBetweenUndecodableTransactionsLiesInTheGap` |
 | It follows over 32 failures in a row, and precedes another. | Each failure costs three streams, which read the log from `restart_lsn`. After a move to another tablespace every unread commit fails, so one by one all output would stand still for a time that grows with the square of the backlog. This is ruled out by its harm, and not by logic. | The same test, which has such a run. |
 | A `GRANT` is prepared, and its table has DDL or the relay restarts before its commit. | No trigger runs at that commit. [Its description may then be outdated](bugs/gap-outlasted-a-grant.md), and to believe it could leak. | `RegrantsIT.aGrantDoesNotUndoARevokeThatCommitsBeforeIt`, `LaterCommitsIT.aPreparedGrantThatDdlOvertakesLeavesAGapAndExactRows` |
+
+### The second check
+
+Another reviewer (a model) that wrote none of the code judged what the fixes had left. It built none of the fixes that it names.
+It accepted a case if no fix can close all of it, though one might narrow it. It rejected a case if it saw a whole fix that neither blocks nor fails the application, and leaks nothing.
+
+| case | verdict | why |
+|---|---|---|
+| Over 32 open migrations beside a reserve that is too young | Accepted | A transaction that is older than a publication cannot be read by it before 18, and nothing can be made before the upgrade or the new setting. The window could end with the last such transaction, and not only when the slot passes. |
+| Beside an unsendable change: a younger table, before 18 | Accepted | One transaction can make more tables than any publications that were made beforehand, and one of them can be the failing one. To name the spares that lack the failing table too would save most such tables. |
+| The same: a table that had no single at the time | Accepted | The decoder goes by the catalog of that time. The check added the test of exact rows, which was missing. |
+| The same: a partition on 14 | **Rejected** | A reading for each partition is safe, and their rows can be merged by position. It costs only time, and so does the repair of every partition that it would save. |
+| The same: over 200 younger tables on 18 | **Rejected** | Readings of 200 names each keep the server's log linear. No test shows exact rows either. |
+| An undecodable transaction has made, renamed, reshaped or granted the table | **Rejected** | The two histories are alike only because the trigger keeps its message nowhere else. A copy in the database commits with the DDL and can be read by a query, as the ledger's receipts are. |
+| The role has lost a right since `restart_lsn`, or the pipeline excludes something | **Rejected** | Now one `REVOKE`, even a readable one, or one pattern in `source.exclude` costs every table all later commits. That copy would show whether the lost transaction had any DDL, and on which tables. This overturns the first check, which took the triggers as they are. |
+| A sound commit between two failing ones, without `pg_read_all_stats` | **Rejected** | `upto_lsn` places the first failure after the confirmed position exactly. To confirm each failure's mark before the next search needs no second slot. |
+| The same after over 32 failures in a row | Accepted | The server ends a stream at each failing commit, so finding every sound one takes a stream for each. Failures can come faster than streams can start, and output would then never catch up. Another bound would only move the limit. |
+| A prepared `GRANT` that DDL or a relay's restart overtakes | **Rejected** | The message could name just the rights that it gives, by column id. The relay would apply those to the gate as it stands at the commit, with no description that can be outdated. |
+| A right returns with a membership | Accepted | As before, and it now has its test. |
+| The application copies excluded values into an included table | Accepted | It can read them and insert them, which the log shows as any other insert. That is no gap, so nothing can be announced. |
+
+Two corners of [a short membership](bugs/short-membership-went-unseen.md) had no argument and no entry. They are now in the README.
 
 ## Left to try
 

@@ -45,7 +45,8 @@ In a transaction with an unsendable row, the mark is repeated after each DDL mes
 
 ## What is left
 
-These tables get the gap and a repair too. `SourceLimitsIT` shows the first two ending exact, and `UnsendableRowsIT` has the rest.
+These tables get the gap and a repair too. `SourceLimitsIT` shows all but the third ending exact, and `UnsendableRowsIT` has that one's gap.
+[A check](limits.md#the-second-check) accepted the first and the last as limits. The other two are open bugs.
 
 | table | why |
 |---|---|
