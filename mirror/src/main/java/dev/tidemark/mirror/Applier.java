@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one transaction of each parcel. After any exception, only a new one can go on. */
+/** Stores parcels, and commits at each bookmark. After any exception, only a new one can go on. */
 final class Applier {
   /** A group that the target refuses takes at most a fifth of the time. */
   private static final int REST_PER_TRY = 4;
@@ -32,6 +32,7 @@ final class Applier {
   private final Map<String, MirrorTable> tables = new TreeMap<>();
   private final Map<String, Records.Saved> saved = new HashMap<>();
   private long lastCut;
+  private boolean hasUncommitted;
 
   Applier(MirrorOptions options, Workshop shop, Consumer<String> log) {
     this.options = options;
@@ -69,10 +70,15 @@ final class Applier {
    * look is under the locks of all that was written, so it was written to the mirror's own tables.
    */
   boolean apply(Parcel parcel) {
-    if (!shop.records().lost().isEmpty()) {
+    if (!hasUncommitted && !shop.records().lost().isEmpty()) {
       return false;
     }
     parcel.changes().forEach(this::take);
+    Bookmark bookmark = parcel.bookmark();
+    hasUncommitted = bookmark == null;
+    if (bookmark == null) {
+      return true;
+    }
     Cut cut = parcel.cut();
     if (cut != null) {
       List<Member> members = members(cut);
@@ -81,8 +87,16 @@ final class Applier {
       lastCut = cut.pos();
     }
     tables.values().forEach(MirrorTable::store);
-    shop.records().save(parcel.bookmark(), cut);
+    shop.records().save(bookmark, cut);
     return commit();
+  }
+
+  /** The target ends a connection that is silent for long. */
+  void showLife() {
+    shop.database().run("SELECT 1");
+    if (!hasUncommitted) {
+      shop.database().commit();
+    }
   }
 
   private void take(Change change) {

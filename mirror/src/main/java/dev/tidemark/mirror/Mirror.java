@@ -90,15 +90,21 @@ public final class Mirror {
     try (ParcelReader reader =
         new ParcelReader(options, applier.partitions(), records.bookmark(), log)) {
       progress = progress.withActive(true);
+      long changes = 0;
       while (true) {
-        Optional<Parcel> parcel = reader.next();
-        if (parcel.isEmpty()) {
-          showLife(database);
-        } else if (applier.apply(parcel.get())) {
-          progress = progress.after(parcel.get(), applier.statuses());
-          lastComplaint = "";
-        } else {
+        Parcel parcel = reader.next().orElse(null);
+        if (parcel == null) {
+          applier.showLife();
+          continue;
+        }
+        if (!applier.apply(parcel)) {
           return;
+        }
+        changes += parcel.changes().size();
+        if (parcel.bookmark() != null) {
+          progress = progress.after(changes, parcel.cut(), applier.statuses());
+          changes = 0;
+          lastComplaint = "";
         }
       }
     }
@@ -115,11 +121,6 @@ public final class Mirror {
       complain("Another mirror is writing to the target. This one takes over when that stops.");
       Thread.sleep(REST);
     }
-  }
-
-  private static void showLife(Database database) {
-    database.run("SELECT 1");
-    database.commit();
   }
 
   private void complain(String sentence) {

@@ -1,6 +1,8 @@
 package dev.tidemark.mirror;
 
+import dev.tidemark.client.Cut;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a mirror stands, as of its last commit.
@@ -17,12 +19,12 @@ public record MirrorProgress(
     return new MirrorProgress(now, pos, sourceMicros, changes, tables);
   }
 
-  MirrorProgress after(Parcel parcel, Map<String, TableStatus> now) {
+  MirrorProgress after(long moreChanges, @Nullable Cut cut, Map<String, TableStatus> now) {
     return new MirrorProgress(
         true,
-        parcel.cut() == null ? pos : parcel.cut().pos(),
-        parcel.cut() == null ? sourceMicros : parcel.cut().commitMicros(),
-        changes + parcel.changes().size(),
+        cut == null ? pos : cut.pos(),
+        cut == null ? sourceMicros : cut.commitMicros(),
+        changes + moreChanges,
         now);
   }
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the changes of one name, and stores them where no reader sees them. */
 final class MirrorTable {
+  /** Enough for a COPY to be worth its round trips. */
+  private static final int LOADED_ROWS = 4_000;
+
   /** A lane's rows in memory, with the schema that they came with. */
   private record Buffer(Schema schema, BufferedRows rows, boolean loads) {}
 
@@ -46,7 +49,9 @@ final class MirrorTable {
       buffer.rows.add(change.before(), -change.count());
     }
     if (change.after() != null && buffer.loads && change.op() == Change.Op.READ) {
-      buffer.rows.load(change.after(), change.count());
+      if (buffer.rows.load(change.after(), change.count()) >= LOADED_ROWS) {
+        store(change.lane());
+      }
     } else if (change.after() != null) {
       buffer.rows.add(change.after(), change.count());
     }

@@ -7,8 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes of one commit in the target.
+ * A few thousand changes at most, so that those of a first load are gone before a collection.
  *
  * @param cut null unless they end at one
+ * @param bookmark null unless a commit is to follow them
  */
-record Parcel(List<Change> changes, @Nullable Cut cut, Bookmark bookmark) {}
+record Parcel(List<Change> changes, @Nullable Cut cut, @Nullable Bookmark bookmark) {}

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.RetriableException;
@@ -26,15 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class ParcelReader implements AutoCloseable {
   private static final Duration WAIT = Duration.ofMillis(500);
 
-  /** Two parcels are in memory at a time, beside about 100 MB that the client may hold. */
-  private static final long PARCEL_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12);
+  /** The most changes of one commit, which may all be in memory beside the client's 100 MB. */
+  private static final long COMMIT_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 6);
 
   private static final int CELL_BYTES = 96;
 
   private final MirrorOptions options;
   private final Consumer<String> log;
-  private final BlockingQueue<Parcel> parcels = new SynchronousQueue<>();
+  private final BlockingQueue<Parcel> parcels = new ArrayBlockingQueue<>(4);
   private final Thread thread;
   private volatile @Nullable Throwable failure;
   private volatile boolean closed;
@@ -62,7 +62,7 @@ final class ParcelReader implements AutoCloseable {
   Optional<Parcel> next() throws InterruptedException {
     Parcel parcel = parcels.poll(WAIT.toMillis(), TimeUnit.MILLISECONDS);
     Throwable thrown = failure;
-    if (thrown != null) {
+    if (parcel == null && thrown != null) {
       throw thrown instanceof RuntimeException known ? known : new IllegalStateException(thrown);
     }
     return Optional.ofNullable(parcel);
@@ -88,12 +88,10 @@ final class ParcelReader implements AutoCloseable {
   }
 
   private void readUntilThereAreMoreNames(Subscription subscription) throws InterruptedException {
-    List<Change> changes = new ArrayList<>();
     long bytes = 0;
     boolean grew = false;
     while (!closed && !grew) {
       Batch batch = poll(subscription);
-      changes.addAll(batch.changes());
       for (Change change : batch.changes()) {
         bytes += CELL_BYTES + weigh(change.before()) + weigh(change.after());
       }
@@ -103,10 +101,12 @@ final class ParcelReader implements AutoCloseable {
           cut != null
               && !names.isEmpty()
               && names.addAll(subscription.partitionsOf(options.tables()));
-      if (cut != null || bytes >= PARCEL_BYTES) {
-        parcels.put(new Parcel(changes, grew ? null : cut, subscription.bookmark()));
-        changes = new ArrayList<>();
+      boolean pauses = batch.changes().isEmpty();
+      if (cut != null || bytes >= COMMIT_BYTES || (pauses && bytes > 0)) {
+        parcels.put(new Parcel(batch.changes(), grew ? null : cut, subscription.bookmark()));
         bytes = 0;
+      } else if (!pauses) {
+        parcels.put(new Parcel(batch.changes(), null, null));
       }
     }
   }
