@@ -35,7 +35,10 @@ final class BufferedRows {
     netted.computeIfAbsent(cells, _ -> new Row(cells, 0)).count += count;
   }
 
-  /** For the rows of a first load, which seldom cancel others and are not worth a hash. Returns how many it has. */
+  /**
+   * For the rows of a first load, which seldom cancel others and are not worth a hash. Returns how
+   * many it has.
+   */
   int load(Map<String, Object> cells, long count) {
     loaded.add(new Row(cells, count));
     return loaded.size();

@@ -95,9 +95,11 @@ final class Ddl {
         "EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ?::regclass AND inhparent = to_regclass(?))";
     if (former != null
         && table.shop().database().holds(inherits, table.storage().name().sql(), former.sql())) {
+      lock(table, former);
       alter(table, "NO INHERIT " + former.sql());
     }
     if (root != null) {
+      lock(table, root);
       alter(table, "INHERIT " + root.sql());
     }
     return table.with(table.storage().under(root));
@@ -114,6 +116,14 @@ final class Ddl {
       throw failure.get();
     }
     return failure.isEmpty();
+  }
+
+  /**
+   * A query locks a root before its partitions, so the other order would deadlock. And one that was
+   * planned without a new partition must not see the rows leave for it.
+   */
+  private static void lock(StoredTable partition, Name root) {
+    partition.run("LOCK ONLY " + root.sql());
   }
 
   private static void rename(StoredTable table, String column, String to) {

@@ -120,13 +120,24 @@ final class DroppedTables {
     }
   }
 
-  /** One that lacks a column of the root, or has another type for it, stays outside. */
-  void hangUnder(Name root) {
-    for (StoredTable table : under(root)) {
+  /** One whose columns differ from the root's stays outside, unless it only lacks some. */
+  void hangUnder(Storage root) {
+    for (StoredTable table : under(root.name())) {
       if (table.storage().parent() == null) {
-        shop.database().attempt(() -> save(Ddl.hang(table, root)));
+        shop.database()
+            .attempt(() -> save(Ddl.hang(withColumnsOf(root.layout(), table), root.name())));
       }
     }
+  }
+
+  /** A column that only the table has may be one of the missing ones, under its former name. */
+  private static StoredTable withColumnsOf(Layout root, StoredTable table) {
+    Layout own = table.storage().layout();
+    Layout from = own.forKin(own.key(), own.lanes());
+    Layout to = root.forKin(from.key(), from.lanes());
+    return to.columns().containsAll(from.columns())
+        ? Ddl.reshape(table, Reshaping.guessed(from, to), to)
+        : table;
   }
 
   private List<StoredTable> under(Name root) {

@@ -23,6 +23,12 @@ record Member(MirrorTable table, @Nullable TablePosition position, @Nullable Nam
         || position.state() == TablePosition.State.ABSENT;
   }
 
+  /** Whether the mirror is no longer asked for it. It then stays as it is, in case it is again. */
+  boolean isLeftOut() {
+    Storage storage = table.holdings.storage();
+    return position == null && storage != null && storage.layout().isOfATable();
+  }
+
   /** Whether its changes so far add up to something that readers may see. */
   boolean isReady() {
     return isExact() || isGone();
@@ -32,6 +38,9 @@ record Member(MirrorTable table, @Nullable TablePosition position, @Nullable Nam
   Optional<Layout> layout() {
     if (position != null && isExact()) {
       return position.schema().map(table::layoutOf);
+    }
+    if (isLeftOut()) {
+      return Optional.ofNullable(table.holdings.storage()).map(Storage::layout);
     }
     return table.holdings.lanes().stream()
         .filter(rows -> rows.end() == null)

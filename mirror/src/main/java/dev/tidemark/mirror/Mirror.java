@@ -3,8 +3,8 @@ package dev.tidemark.mirror;
 import dev.tidemark.client.Blobs;
 import dev.tidemark.client.Subscription;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Runs a mirror: it connects, waits for its turn, and starts again from the target after a fault.
@@ -56,9 +56,9 @@ public final class Mirror {
           if (!e.endsTheConnection() && !e.isOverALock()) {
             throw e;
           }
-          progress = progress.withActive(false);
-          complain("Waiting for the target: " + e.getMessage());
-          Thread.sleep(REST);
+          rest("Waiting for the target: " + e.getMessage());
+        } catch (RetriableException e) {
+          rest("Waiting for Kafka: " + e.getMessage());
         }
       }
     }
@@ -118,15 +118,16 @@ public final class Mirror {
     database.attempt(() -> database.run("SET client_connection_check_interval = '1s'"));
     while (!database.holds("pg_try_advisory_lock(?)", LOCK)) {
       database.commit();
-      complain("Another mirror is writing to the target. This one takes over when that stops.");
-      Thread.sleep(REST);
+      rest("Another mirror is writing to the target. This one takes over when that stops.");
     }
   }
 
-  private void complain(String sentence) {
+  private void rest(String sentence) throws InterruptedException {
+    progress = progress.withActive(false);
     if (!sentence.equals(lastComplaint)) {
       log.accept(sentence);
     }
     lastComplaint = sentence;
+    Thread.sleep(REST);
   }
 }

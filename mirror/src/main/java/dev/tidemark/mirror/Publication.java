@@ -48,6 +48,9 @@ final class Publication {
 
   /** Whether its table needs more than the rows in memory. */
   private boolean isStale(Member member) {
+    if (member.isLeftOut()) {
+      return false;
+    }
     if (member.layout().isPresent()) {
       return !member.needsOnlyRows()
           || (member.isExact() && !Objects.equals(member.parent(), member.root()));
@@ -59,6 +62,9 @@ final class Publication {
 
   void run() {
     for (Member member : members) {
+      if (member.isLeftOut()) {
+        continue;
+      }
       movesTables |= isStale(member);
       if (member.table().holdings.lanes().stream()
           .anyMatch(rows -> rows.stored() && rows.end() == null)) {
@@ -136,7 +142,7 @@ final class Publication {
     for (Member member : members) {
       if (member.layout().isEmpty() && storedOf(member).isPresent()) {
         Name name = Name.parse(member.table().name);
-        dropped.hangUnder(name);
+        dropped.hangUnder(storedOf(member).orElseThrow().storage());
         if (!roots.containsKey(name) && Ddl.drop(storedOf(member).orElseThrow())) {
           member.table().holdings = member.table().holdings.with(null);
         }

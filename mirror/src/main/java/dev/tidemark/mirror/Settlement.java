@@ -35,7 +35,8 @@ record Settlement(StoredTable table, Layout from, Reshaping reshaping) {
 
     Reshaping reshaping =
         stored.isEmpty() ? Reshaping.guessed(from, to) : Reshaping.of(from, newest(stored, to), to);
-    if (!from.equals(to) || !reshaping.keepsAllOf(from)) {
+    boolean named = table.storage().name().equals(name);
+    if (!named || !from.equals(to) || !reshaping.keepsAllOf(from)) {
       table = Ddl.hang(table, null);
     }
     table = Ddl.narrow(table, reshaping);
@@ -52,7 +53,6 @@ record Settlement(StoredTable table, Layout from, Reshaping reshaping) {
     lanes.forEach(rows -> PendingRows.drop(shop.database(), rows));
 
     table = table.indexed();
-    boolean named = table.storage().name().equals(name);
     return new Settlement(named ? table : Ddl.rename(table, name), from, reshaping);
   }
 

@@ -7,21 +7,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A mirror's progress, as lines of text and as metrics. */
 public final class MirrorReport {
   private static final int NAMED_TABLES = 3;
 
-  /** A mirror that is exact and less than this behind speaks only once in {@link #QUIET}. */
+  /**
+   * A mirror that loads nothing and is less than this behind speaks only once in {@link #QUIET}.
+   */
   private static final Duration CAUGHT_UP = Duration.ofSeconds(5);
 
   private static final Duration QUIET = Duration.ofMinutes(1);
+
+  private static final List<String> UNDER_WAY = List.of("copying", "repairing");
 
   private final String pipeline;
   private final Supplier<MirrorProgress> progress;
   private long saidNanos = System.nanoTime();
   private long saidChanges;
-  private boolean saidAllIsWell;
+
+  /** The tables that were not exact at the last line, if nothing was under way then. */
+  private @Nullable List<String> saidSteadily;
 
   public MirrorReport(String pipeline, Supplier<MirrorProgress> progress) {
     this.pipeline = pipeline;
@@ -37,9 +44,11 @@ public final class MirrorReport {
             .map(table -> table.getKey() + " (" + table.getValue().state() + ")")
             .toList();
     OptionalLong lag = lagMillis(now);
-    boolean allIsWell = behind.isEmpty() && lag.orElse(Long.MAX_VALUE) < CAUGHT_UP.toMillis();
+    boolean isSteady =
+        lag.orElse(Long.MAX_VALUE) < CAUGHT_UP.toMillis()
+            && now.tables().values().stream().noneMatch(table -> UNDER_WAY.contains(table.state()));
     long nanos = System.nanoTime() - saidNanos;
-    if (!now.active() || (allIsWell && saidAllIsWell && nanos < QUIET.toNanos())) {
+    if (!now.active() || (isSteady && behind.equals(saidSteadily) && nanos < QUIET.toNanos())) {
       return Optional.empty();
     }
     long exact = now.tables().values().stream().filter(TableStatus::exact).count();
@@ -54,7 +63,7 @@ public final class MirrorReport {
                 behind.isEmpty() ? "" : " Not exact: " + firstOf(behind) + ".");
     saidNanos += nanos;
     saidChanges = now.changes();
-    saidAllIsWell = allIsWell;
+    saidSteadily = isSteady ? behind : null;
     return Optional.of(line);
   }
 

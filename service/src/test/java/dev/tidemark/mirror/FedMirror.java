@@ -145,6 +145,11 @@ final class FedMirror implements AutoCloseable {
             above));
   }
 
+  /** The cuts from now on do not list the table. */
+  void leaveOut(Schema schema) {
+    positions.remove(schema.table());
+  }
+
   /** Commits a cut, at which these tables are exact and have no root. */
   void cut(Schema... exact) {
     for (Schema schema : exact) {

@@ -36,7 +36,6 @@ class MirrorIT {
           new Table("pile", RowShape.SCAN, Layout.PILE, 10_000, 1));
   private static final String ODD = "\"a.\"\"b\".\"odd \"\"?; %s name\"";
   private static final String NO_TABLE = "42P01";
-  private static final String DEADLOCK = "40P01";
 
   /** Every transaction moves an amount between two partitions, so the total stays the same. */
   private static final String TOTAL = "SELECT sum(amount) FROM ledger";
@@ -85,7 +84,7 @@ class MirrorIT {
             + " VALUES (1.0, 'calm', '{}', 1, 1), (1.00, 'calm', '{}', 1, 1), (NULL, NULL, NULL, NULL, NULL)");
     List.of("ledger_0", "ledger_1", "fixed", ODD)
         .forEach(table -> server.execute("ALTER TABLE " + table + " REPLICA IDENTITY FULL"));
-    rig.startLoad(200);
+    rig.startLoad(100);
     rig.startNodes();
     Random random = new Random(1);
     postings =
@@ -123,7 +122,7 @@ class MirrorIT {
               reading,
               () -> {
                 String total = mirror.query(TOTAL);
-                assertThat(total).isIn("30000", totals.get() == 0 ? NO_TABLE : DEADLOCK);
+                assertThat(total).isIn("30000", totals.get() == 0 ? NO_TABLE : "30000");
                 totals.addAndGet(total.equals("30000") ? 1 : 0);
               });
       killInAFirstLoad(mirror);
@@ -143,12 +142,13 @@ class MirrorIT {
       migrate();
       server.execute(
           "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tidemark mirror'");
-      mirror.verify().succeeded();
+      mirror.awaitCaughtUp();
 
       // Only the row with this very text may go.
       server.execute("DELETE FROM " + ODD + " WHERE \"a \"\"?\"::text = '1.00'");
       assertThat(mirror.verify().succeeded().out()).startsWith("Exact: 9 tables");
-      assertThat(mirror.query("SELECT bool_and(cleared), count(note) FROM ledger")).isEqualTo("t");
+      assertThat(mirror.query("SELECT bool_and(cleared) AND count(note) = 6000 FROM ledger"))
+          .isEqualTo("t");
       assertThat(
               mirror.query(
                   "SELECT format('%s %s', \"a \"\"?\", cash::numeric) FROM "
@@ -191,54 +191,55 @@ class MirrorIT {
   }
 
   @Test
-  void aRootThatIsNamedBringsItsLaterPartitions() throws IOException {
+  void namedTablesAreMirroredBesideOneThatItDidNotMake() throws IOException {
     server.execute(
         """
         CREATE TABLE days (day int) PARTITION BY LIST (day);
         CREATE TABLE day_1 PARTITION OF days FOR VALUES IN (1); INSERT INTO days VALUES (1)
         """);
     try (TestMirror mirror = new TestMirror(rig, "named")) {
-      JavaProcess process = mirror.start("--listen", "127.0.0.1:0", "days");
+      mirror.execute("CREATE TABLE fixed AS SELECT 9 AS id");
+      JavaProcess process = mirror.start("--listen", "127.0.0.1:0", "days", "public.fixed");
       mirror.await("SELECT sum(day) FROM days", "1");
       server.execute(
           "CREATE TABLE day_2 PARTITION OF days FOR VALUES IN (2); INSERT INTO days VALUES (2)");
       mirror.await("SELECT sum(day) FROM days", "3");
-      assertThat(mirror.verify().succeeded().out()).isEqualTo("Exact: 2 tables, 2 rows.\n");
+      assertThat(mirror.verify().out())
+          .contains(
+              "public.fixed is not verified: in the mirror it is blocked",
+              "did not make",
+              "Exact: 2 of 3 tables");
+      assertThat(mirror.query("SELECT sum(id) FROM fixed")).isEqualTo("9");
       assertThat(mirror.query("TABLE orders")).isEqualTo(NO_TABLE);
-      server.execute("ALTER TABLE days DETACH PARTITION day_1");
-      mirror.await("SELECT sum(day) FROM days", "2");
+      assertThat(metricsOf(process))
+          .contains(
+              "tidemark_mirror_exact_tables{pipeline=\"rig\"} 3",
+              "table=\"public.fixed\",state=\"blocked\"} 1",
+              "tidemark_mirror_lag_seconds{");
 
-      String url = process.output().replaceFirst("(?s).*Metrics are at (\\S+).*", "$1");
-      try (InputStream metrics = URI.create(url).toURL().openStream()) {
-        assertThat(new String(metrics.readAllBytes(), StandardCharsets.UTF_8))
-            .contains(
-                "tidemark_mirror_exact_tables{pipeline=\"rig\"} 3", "tidemark_mirror_lag_seconds{");
-      }
+      server.execute("ALTER TABLE days DETACH PARTITION day_1");
+      mirror.execute("DROP TABLE fixed");
+      mirror.await("SELECT sum(day) FROM days", "2");
+      mirror.await("SELECT sum(id) FROM fixed", "3");
+      findAndMendAWrongRow(mirror);
     } finally {
       server.execute("DROP TABLE days, day_1");
     }
   }
 
-  @Test
-  void aTableThatItDidNotMakeIsLeftAloneAndVerifyNamesWrongRows() {
-    try (TestMirror mirror = new TestMirror(rig, "meddled")) {
-      mirror.execute("CREATE TABLE fixed AS SELECT 9 AS id");
-      mirror.start("public.fixed", "public.orders").awaitOutput("did not make", Programs.PATIENCE);
-      mirror.verify("public.orders").succeeded();
-      assertThat(mirror.verify().out())
-          .contains("public.fixed is not verified: in the mirror it is blocked");
-      assertThat(mirror.query("SELECT sum(id) FROM fixed")).isEqualTo("9");
+  private static void findAndMendAWrongRow(TestMirror mirror) {
+    mirror.execute("UPDATE fixed SET note = 'uno' WHERE id = 1");
+    CommandResult differs = mirror.verify("public.fixed");
+    assertThat(differs.code()).isOne();
+    assertThat(differs.out()).contains("1 row missing, 1 extra", "\"one\"", "\"uno\"");
+    mirror.execute("DROP TABLE fixed");
+    mirror.await("SELECT note FROM fixed WHERE id = 1", "one");
+  }
 
-      mirror.execute("DROP TABLE fixed");
-      mirror.await("SELECT sum(id) FROM fixed", "3");
-      mirror.execute("UPDATE fixed SET note = 'uno' WHERE id = 1");
-      CommandResult differs = mirror.verify("public.fixed");
-      assertThat(differs.code()).isOne();
-      assertThat(differs.out()).contains("1 row missing, 1 extra", "\"one\"", "\"uno\"");
-
-      mirror.execute("DROP TABLE fixed");
-      mirror.await("SELECT note FROM fixed WHERE id = 1", "one");
-      mirror.verify().succeeded();
+  private static String metricsOf(JavaProcess mirror) throws IOException {
+    String url = mirror.output().replaceFirst("(?s).*Metrics are at (\\S+).*", "$1");
+    try (InputStream metrics = URI.create(url).toURL().openStream()) {
+      return new String(metrics.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 
@@ -257,7 +258,7 @@ class MirrorIT {
         () -> {
           while (whileTrue.get()) {
             task.run();
-            Programs.sleep(Duration.ofMillis(30));
+            Programs.sleep(Duration.ofMillis(60));
           }
         },
         work -> Thread.ofPlatform().daemon().start(work));

@@ -13,6 +13,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.client.Alteration;
 import dev.tidemark.client.Schema;
 import dev.tidemark.testing.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -37,7 +40,7 @@ class MirrorTablesIT {
 
   @BeforeAll
   static void start() {
-    server = PostgresServer.start();
+    server = PostgresServer.start("lock_timeout = '500ms'");
   }
 
   @AfterAll
@@ -319,6 +322,50 @@ class MirrorTablesIT {
     assertThat(mirror.rows("TABLE t")).containsExactly("(1)", "(1)");
     assertThat(mirror.rows("SELECT origin, root FROM tidemark_mirror.dropped"))
         .containsExactly("(incomplete,)", "(recopy,public.t)");
+  }
+
+  @Test
+  void aKeptPartitionJoinsARootThatHasGainedColumnsButNotOneThatHasRenamedThem() {
+    keepDropped();
+    Schema narrow = schema("narrow", 1, NO_KEY, "1 n integer");
+    Schema renamed = schema("renamed", 1, NO_KEY, "1 former integer");
+    for (Schema old : List.of(narrow, renamed)) {
+      mirror.row(old, 0, 1, 1L);
+      mirror.truncate(old, 0, DROPPED);
+      mirror.stands(old, RETIRED, "t");
+    }
+    mirror.stands(schema("present", 1, NO_KEY, "1 n integer", "2 note text"), LIVE, "t");
+    mirror.cut();
+    assertThat(mirror.rows("TABLE t")).containsExactly("(1,)");
+    assertThat(mirror.rows("SELECT name FROM tidemark_mirror.dropped")).hasSize(2);
+  }
+
+  @Test
+  void aTableThatIsLeftOutInANewCopyKeepsItsOldRowsAndGoesOnLater() {
+    Schema table = schema("t", 1, ID, "1 id integer");
+    mirror.row(table, 0, 1, 1L);
+    mirror.cut(table);
+    mirror.truncate(table, 0, RECOPY);
+    mirror.row(table, 0, 1, 2L);
+    mirror.leaveOut(table);
+    mirror.cut();
+    assertThat(mirror.rows("TABLE t")).containsExactly("(1)");
+    mirror.row(table, 0, 1, 3L);
+    mirror.cut(table);
+    assertThat(mirror.rows("TABLE t")).containsExactly("(2)", "(3)");
+  }
+
+  @Test
+  void aPartitionDoesNotJoinItsRootWhileAQueryHasThat() throws SQLException {
+    mirror.stands(schema("one", 1, NO_KEY, "1 n integer"), LIVE, "t");
+    mirror.cut();
+    try (Connection query = server.connect();
+        Statement statement = query.createStatement()) {
+      statement.execute("BEGIN; LOCK t IN ACCESS SHARE MODE");
+      mirror.stands(schema("two", 1, NO_KEY, "1 n integer"), LIVE, "t");
+      mirror.cut();
+    }
+    assertThat(mirror.status("two").error()).contains("lock timeout");
   }
 
   @Test
