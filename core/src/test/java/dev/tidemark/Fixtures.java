@@ -147,7 +147,8 @@ public final class Fixtures {
         null,
         0,
         false,
-        0);
+        0,
+        false);
   }
 
   public static Mark.Start withSeqBase(Mark.Start start, long base) {

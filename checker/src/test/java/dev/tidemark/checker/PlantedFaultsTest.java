@@ -155,6 +155,28 @@ class PlantedFaultsTest {
   }
 
   @Test
+  void onlyACopyByPageMayHaveSomeCopiesOfARowAndItMayHaveNoneTooManyOrEndWithTooFew() {
+    String story =
+        """
+        source 0 - a
+        source 0 - a
+        source 0 - a
+        report 10 copying 10 0 0 by_page=true
+        record 1 20 read 2 - a last
+        report 20 copying 10 1 2 by_page=true
+        record 2 40 read 1 - a last exact
+        report 40 live 10 2 3
+        """;
+    assertThat(Story.findings(new FullEvidence(directory), story)).isEmpty();
+    assertThat(Story.findings(new FullEvidence(directory), story.replace(" by_page=true", "")))
+        .anyMatch(found -> found.contains("wrong count at pos 20"));
+    assertThat(Story.findings(new FullEvidence(directory), story.replace("read 2", "read 4")))
+        .anyMatch(found -> found.contains("too many of a row at pos 20"));
+    assertThat(Story.findings(new FullEvidence(directory), story.replace("read 2", "read 1")))
+        .anyMatch(found -> found.contains("exact at pos 40, but 1 rows differ"));
+  }
+
+  @Test
   void aReportThatWasDeletedUnreadIsNotLost() {
     String story = RIGHT.replace("report 55 live 10 6 4", "skip\nsilent 52\nreport 55 live 10 6 4");
     assertThat(Story.findings(new FullEvidence(directory), story)).isEmpty();

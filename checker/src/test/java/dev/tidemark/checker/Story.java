@@ -260,6 +260,8 @@ final class Story {
                     digest.low(),
                     line.field("events_to", Long.MAX_VALUE),
                     line.field("waiting", false))
+            + ",'by_page':"
+            + line.field("by_page", false)
             + ",'format':'json','placement':"
             + line.field("placement", 0)
             + (line.words().size() > 6

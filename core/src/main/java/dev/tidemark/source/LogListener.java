@@ -19,6 +19,12 @@ public interface LogListener {
   /** One row changed. An insert has no {@code before} and a delete has no {@code after}. */
   void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after);
 
+  /** As above, from a source that can tell its {@link LogTail#pages} by this address. */
+  default void change(
+      long relation, int layout, @Nullable Slice before, @Nullable Slice after, long address) {
+    change(relation, layout, before, after);
+  }
+
   void truncate(long relation);
 
   /**

@@ -1,6 +1,9 @@
 package dev.tidemark.source;
 
+import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.source.gate.LogGates;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /** The source's log from some position on, for one thread. */
@@ -71,6 +74,19 @@ public interface LogTail extends AutoCloseable {
    * @throws SourceException if the connection fails or the next commit has expired
    */
   void poll(LogListener listener, int waitMillis);
+
+  /** False if {@link #pages} has known none so far, so that no table is being copied by page. */
+  default boolean hasToldPages() {
+    return false;
+  }
+
+  /**
+   * The pages of the changes at these addresses, which it has delivered and not confirmed. May be
+   * called from the listener.
+   */
+  default List<Pages> pages(List<Long> addresses) {
+    return Collections.nCopies(addresses.size(), Pages.UNKNOWN);
+  }
 
   /** Lets the source forget the log up to this position. May be called from the listener. */
   void confirm(long pos);

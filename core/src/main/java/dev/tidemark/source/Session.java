@@ -45,6 +45,14 @@ public interface Session extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Whether {@link LogTail#pages} will know the pages of this relation's changes. The source is
+   * made ready for that if it can be.
+   */
+  default boolean tellsPages(long relation) {
+    return false;
+  }
+
   /** The columns that those of these relations which exist have now. It changes nothing. */
   List<TableColumns> columns(List<Long> relations);
 

@@ -60,6 +60,19 @@ public interface Snapshot extends AutoCloseable {
   }
 
   /**
+   * Gives the rows on the pages from one number up to another, which may lie beyond the {@link
+   * #extent}. Only for a source that {@linkplain Session#tellsPages tells pages}.
+   */
+  default void readPages(long from, long to, Consumer<Slice> images) {
+    throw new UnsupportedOperationException("this source has no pages");
+  }
+
+  /** How many rows {@link #readPages} would give. */
+  default long countRows(long fromPage, long toPage) {
+    throw new UnsupportedOperationException("this source has no pages");
+  }
+
+  /**
    * Whether ranges would read each part of the table from disk many times over, going by the rows
    * just above this bound.
    */

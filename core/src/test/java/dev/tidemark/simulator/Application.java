@@ -179,7 +179,12 @@ final class Application {
     TableName name = relation.name;
     switch (world.random.nextInt(11)) {
       // As VACUUM FULL does, this moves every row and logs nothing.
-      case 9, 10 -> relation.file = database.newId();
+      case 9, 10 -> {
+        relation.file = database.newId();
+        if (database.pages.askedFor.contains(relation.id)) {
+          database.rewrittenMicros.put(name, database.micros());
+        }
+      }
       case 0 -> addColumn(relation);
       case 1 -> {
         relation.renameAll();
@@ -435,7 +440,9 @@ final class Application {
     relation.everWritten = true;
     writes.put(id, after);
     if (relation.published) {
-      entries.add(Columns.of(relation).change(before, after));
+      entries.add(
+          Columns.of(relation)
+              .change(before, after, database.pages.noteChange(relation, id, before, after)));
     }
     return Database.Half.of(before, after);
   }

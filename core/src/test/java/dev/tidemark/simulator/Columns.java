@@ -61,7 +61,7 @@ record Columns(Shape wanted, Description description, List<Column> secrets) {
         .withAttachment(wanted.attachment());
   }
 
-  Consumer<LogListener> change(Slice before, Slice after) {
+  Consumer<LogListener> change(Slice before, Slice after, long address) {
     return new Gated(gates -> {
       List<String> names = all().names();
       Passage passage = gates.rows(wanted.relation(), wanted.name(), names);
@@ -70,7 +70,8 @@ record Columns(Shape wanted, Description description, List<Column> secrets) {
       }
       Slice oldRow = before == null ? null : passage.cut(withSecrets(before), names);
       Slice newRow = after == null ? null : passage.cut(withSecrets(after), names);
-      return log -> log.change(wanted.relation(), shape(passage.denied()).layout(), oldRow, newRow);
+      return log ->
+          log.change(wanted.relation(), shape(passage.denied()).layout(), oldRow, newRow, address);
     });
   }
 

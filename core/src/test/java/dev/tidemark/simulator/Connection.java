@@ -17,7 +17,7 @@ final class Connection {
 
   SimulatedSnapshot snapshot;
 
-  private final Database database;
+  final Database database;
   private boolean killed;
 
   Connection(Database database, Host host, String owner) {

@@ -70,6 +70,7 @@ final class Database {
 
   final World world;
   final World.Bell changed;
+  final StoredPages pages = new StoredPages();
   final LaneFunctions laneFunctions = new LaneFunctions();
   final List<Relation> relations = new ArrayList<>();
   final TreeMap<Long, Commit> log = new TreeMap<>();
@@ -98,6 +99,9 @@ final class Database {
 
   /** The names whose lanes may be emptied, for DDL or as their records have expired. */
   final Set<TableName> recopied = new HashSet<>();
+
+  /** When a table that was started by page last got a new file. */
+  final Map<TableName, Long> rewrittenMicros = new HashMap<>();
 
   final Departures departures;
   final List<Wipe> wipes = new ArrayList<>();

@@ -349,6 +349,7 @@ final class Excuses {
     return mayBeRestored(table)
         || isInterrupted(table)
         || isRecent(table, askedMicros)
+        || isRecent(table, database.rewrittenMicros)
         || (!canTruncate && isRecent(table, database.truncatedMicros));
   }
 

@@ -332,7 +332,7 @@ final class Oracle implements Judge {
       int named = Database.historyOf(row.commitMicros());
       IntStream possible =
           row.commitMicros() == 0 ? IntStream.rangeClosed(since, present) : IntStream.of(named);
-      compare(sent.id(), mirror, sent.lanes(), row.pos(), true, possible);
+      compare(sent.id(), mirror, sent.lanes(), row.pos(), Share.WHOLE, possible);
     }
   }
 
@@ -538,7 +538,9 @@ final class Oracle implements Judge {
                 mirror,
                 lane.placement().lanes(),
                 report.pos(),
-                lane.state() == TableState.LIVE,
+                lane.state() == TableState.LIVE
+                    ? Share.WHOLE
+                    : lane.byPage() ? Share.SOME_COPIES : Share.SOME_ROWS,
                 IntStream.of(history));
         require(
             database.laneFunctions.agree(
@@ -652,9 +654,18 @@ final class Oracle implements Judge {
     return next(id) == null || next(id).row().pos() > report.pos();
   }
 
+  /** How much of the source's table a lane must have. */
+  private enum Share {
+    WHOLE,
+    /** Of each row, all copies or none. */
+    SOME_ROWS,
+    /** Of no row more copies than the source, as in a copy by page. */
+    SOME_COPIES
+  }
+
   /** Returns the lane functions under which it is right. */
   private Set<RowHasher> compare(
-      LaneId id, Mirror mirror, int lanes, long pos, boolean whole, IntStream possible) {
+      LaneId id, Mirror mirror, int lanes, long pos, Share share, IntStream possible) {
     if (!canTruncate) {
       // No record stands for an alteration, and none may have followed it yet.
       alterations(id).applyTo(mirror, mirror.seq + 1, pos);
@@ -669,7 +680,11 @@ final class Oracle implements Judge {
         expected
             .keySet()
             .removeIf(image ->
-                hasher.lane(image, lanes) != id.lane() || !(whole || output.containsKey(image)));
+                hasher.lane(image, lanes) != id.lane()
+                    || !(share == Share.WHOLE || output.containsKey(image)));
+        if (share == Share.SOME_COPIES) {
+          expected.replaceAll((image, count) -> Math.min(count, output.get(image)));
+        }
         if (expected.equals(output)) {
           fits.add(hasher);
         }
@@ -681,8 +696,7 @@ final class Oracle implements Judge {
     Map<Slice, Long> surplus = new TreeMap<>(output);
     expected.forEach((image, count) -> surplus.merge(image, -count, Long::sum));
     surplus.values().removeIf(count -> count == 0);
-    throw new AssertionError(
-        "%s at %d (whole: %b) is off by %s".formatted(id, pos, whole, text(surplus)));
+    throw new AssertionError("%s at %d (%s) is off by %s".formatted(id, pos, share, text(surplus)));
   }
 
   /** Once the rows have been altered, it is the sum of the records as they were written. */

@@ -32,6 +32,8 @@ record Setup(
             url = "store://127.0.0.1:1"
             [kafka]
             bootstrap = "127.0.0.1:2"
+            [copy]
+            chunk_mb = 0.001
             [output]
             format = "%s"
             """

@@ -28,7 +28,7 @@ class ShortcutsTest {
         "merge/merger/LaneMerger",
         "boolean early =",
         "if (before != null && after != null) {"
-            + " before = new Half(before.image(), before.hash(), after.covered()); } boolean early ="),
+            + " before = new Half(before.image(), before.located(), before.hash(), after.covered()); } boolean early ="),
     ACCEPT_OVERLAPPING_CHUNK("merge/merger/LaneCopy", "coverage.admits(high.chunk())", "true"),
     APPLY_RESENT_ENTRIES("follow/journal/Sequencer", "if (pos > cursor.pos() ||", "if (true ||"),
     ACCEPT_HOLES("follow/journal/Sequencer", "<= 0) {\n      return false;", "<= 0) {"),
@@ -55,6 +55,17 @@ class ShortcutsTest {
         "model/table/TableRecord",
         "return keptHashes(shape)",
         "return Optional.<RowHashes>empty()"),
+    JUDGE_AN_OLD_ROW_BY_THE_NEW_PAGE(
+        "follow/journal/BatchBuilder",
+        "pages.before().pack()",
+        "Math.max(pages.before().pack(), pages.after().pack())"),
+    COPY_BY_PAGE_ACROSS_A_REWRITE(
+        "merge/merger/LaneCopy",
+        "other != 0 && other == file",
+        "true",
+        "copy/reader/PageRanges",
+        "Page.fileOf(range) == snapshot.file()",
+        "true"),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneLifecycle",

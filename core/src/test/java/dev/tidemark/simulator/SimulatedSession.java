@@ -19,14 +19,19 @@ import dev.tidemark.source.gate.TableColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A session with the simulated source. */
 final class SimulatedSession implements Session, Protection {
+  /** Enough, by the least size of chunk that a config allows, for a table to be copied by page. */
+  private static final long ROWS_FOR_PAGES = 1400;
+
   private record Logged(long pos, List<byte[]> marks) {
     @Override
     public String toString() {
@@ -75,6 +80,16 @@ final class SimulatedSession implements Session, Protection {
     connection.check();
   }
 
+  @Override
+  public boolean tellsPages(long relation) {
+    return connection.call(() -> {
+      if (database.pages.areTold) {
+        database.pages.askedFor.add(relation);
+      }
+      return database.pages.areTold;
+    });
+  }
+
   /** The figures are often far off, as a real source's can be. */
   @Override
   public List<Listing> list() {
@@ -83,6 +98,7 @@ final class SimulatedSession implements Session, Protection {
             .sorted(Comparator.comparing(relation -> relation.name))
             .map(relation -> {
               long rows = relation.visible.size() * (relation.id % 3);
+              rows += database.pages.areTold && !relation.keyed ? ROWS_FOR_PAGES : 0;
               return new Listing(
                   relation.name,
                   relation.id,
@@ -208,7 +224,7 @@ final class SimulatedSession implements Session, Protection {
       // As on a standby, some snapshots cannot be joined.
       long number = database.newId();
       String id = number % 3 == 0 ? Snapshot.UNSHARED : "snapshot " + number;
-      List<Slice> rows = List.copyOf(relation.visible.values());
+      Map<Long, Slice> rows = new TreeMap<>(relation.visible);
       return new SimulatedSnapshot(connection, id, database.token(), rows, relation.file);
     });
   }

@@ -7,6 +7,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.source.Snapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -20,20 +21,23 @@ final class SimulatedSnapshot implements Snapshot {
 
   private final Connection connection;
   private final Token token;
+  private final Map<Long, Slice> rowsById;
   private final List<Slice> rows;
   private final long file;
 
-  SimulatedSnapshot(Connection connection, String id, Token token, List<Slice> rows, long file) {
+  SimulatedSnapshot(
+      Connection connection, String id, Token token, Map<Long, Slice> rowsById, long file) {
     this.file = file;
     this.connection = connection;
     this.id = id;
     this.token = token;
-    this.rows = rows;
+    this.rowsById = rowsById;
+    rows = List.copyOf(rowsById.values());
     connection.snapshot = this;
   }
 
   SimulatedSnapshot joinOn(Connection other) {
-    return new SimulatedSnapshot(other, id + "+" + other.owner, token, rows, file);
+    return new SimulatedSnapshot(other, id + "+" + other.owner, token, rowsById, file);
   }
 
   @Override
@@ -83,8 +87,30 @@ final class SimulatedSnapshot implements Snapshot {
   }
 
   @Override
+  public void readPages(long from, long to, Consumer<Slice> images) {
+    connection.database.world.count("pages read");
+    connection.call(() -> onPages(from, to)).forEach(images);
+    connection.check();
+  }
+
+  @Override
+  public long countRows(long fromPage, long toPage) {
+    return connection.call(() -> onPages(fromPage, toPage).size());
+  }
+
+  private List<Slice> onPages(long from, long to) {
+    return rowsById.entrySet().stream()
+        .filter(row -> {
+          long page = StoredPages.numberOf(row.getKey(), row.getValue(), file);
+          return from <= page && page < to;
+        })
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  @Override
   public long extent() {
-    return rows.size();
+    return Math.min(rows.size(), StoredPages.EXTENT);
   }
 
   @Override

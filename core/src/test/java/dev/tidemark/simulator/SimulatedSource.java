@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
@@ -161,6 +162,16 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
         listener.commit();
         delivered = commit.pos();
       }
+    }
+
+    @Override
+    public boolean hasToldPages() {
+      return !database.pages.askedFor.isEmpty();
+    }
+
+    @Override
+    public List<Pages> pages(List<Long> addresses) {
+      return connection.call(() -> addresses.stream().map(database.pages::at).toList());
     }
 
     @Override

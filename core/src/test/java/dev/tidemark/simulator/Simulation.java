@@ -48,6 +48,7 @@ public final class Simulation {
     dropsKeys = seed % 3 == 0;
     hangsReads = seed % 11 < 3;
     database = new Database(world);
+    database.pages.areTold = world.chance(0.4);
     database.hasSecrets = setup.config().excludesColumns();
     database.migrates = seed % 2 == 0;
     broker =

@@ -71,6 +71,7 @@ class SimulatorTest {
           "REPAIR DELETE",
           "REPAIR READ",
           "operator decided a column",
+          "pages read",
           "resend",
           "secret disguised",
           "retraction in a later lane",

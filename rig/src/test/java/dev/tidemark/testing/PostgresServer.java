@@ -207,6 +207,18 @@ public final class PostgresServer implements AutoCloseable {
     }
   }
 
+  /**
+   * Leaves Tidemark no way to find a change's page, as before version 15, so that it scans keyless
+   * tables.
+   */
+  public void hidePages() {
+    if (majorVersion() >= 15) {
+      execute(
+          "CREATE EXTENSION pg_walinspect",
+          "ALTER EXTENSION pg_walinspect DROP FUNCTION pg_get_wal_record_info");
+    }
+  }
+
   public int majorVersion() {
     return Integer.parseInt(query("SHOW server_version_num")) / 10_000;
   }

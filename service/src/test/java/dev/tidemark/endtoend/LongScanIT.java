@@ -84,6 +84,7 @@ class LongScanIT {
             .set("source.max_connections", 8)
             .set("source.max_read_mb_s", megabytesPerSecond)
             .build();
+    server(rig).hidePages();
     rig.checker()
         .rebase(() ->
             server(rig)

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource;
 import dev.tidemark.testing.TopicAccess;
 import java.util.HashSet;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
@@ -21,6 +24,9 @@ class TieIT {
   @EnumSource
   void copiesThreeMillionRowsWithOneChunkValueWhileRowsMove(TestSource.Kind kind) {
     try (Rig rig = Rig.on(kind).tables(TIE).heapMegabytes(256).build()) {
+      if (rig.source() instanceof TestPostgres postgres) {
+        postgres.server().hidePages();
+      }
       rig.startLoad(2_000);
       rig.startNodes();
       assertThat(rig.assertExact().rows()).isGreaterThan(3_290_000);
@@ -38,6 +44,20 @@ class TieIT {
             }
           });
       assertThat(halves).containsExactlyInAnyOrder("boundary insert", "boundary delete");
+    }
+  }
+
+  @Test
+  void copiesThemByPageWhereTheSourceTellsPages() {
+    try (Rig rig = Rig.on(TestSource.Kind.POSTGRES).tables(TIE).heapMegabytes(256).build()) {
+      rig.startLoad(2_000);
+      rig.startNodes();
+      rig.watch()
+          .await(
+              "the copy goes by page",
+              () -> rig.watch().lanes(TIE).stream().anyMatch(LaneProgress::byPage));
+
+      assertThat(rig.assertExact().rows()).isGreaterThan(3_290_000);
     }
   }
 

@@ -108,7 +108,8 @@ public final class Progress {
               lane.path("waiting").asBoolean(false),
               lane.at("/gap/from").asLong(0),
               lane.at("/gap/to").asLong(0),
-              lane.path("events_to").asLong(Long.MAX_VALUE));
+              lane.path("events_to").asLong(Long.MAX_VALUE),
+              lane.path("by_page").asBoolean(false));
       if (said.seq() > 0) {
         topics.add(lane.required("topic").asString());
       }

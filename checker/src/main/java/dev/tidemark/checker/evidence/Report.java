@@ -7,6 +7,7 @@ package dev.tidemark.checker.evidence;
  * @param previousPos the shard's last position at which the lane is known not to have changed yet
  * @param gapTo zero if there has been no gap
  * @param eventsTo {@code Long.MAX_VALUE} unless a gap is still open
+ * @param byPage whether it is being copied by page
  */
 public record Report(
     int epoch,
@@ -22,7 +23,8 @@ public record Report(
     boolean waiting,
     long gapFrom,
     long gapTo,
-    long eventsTo) {
+    long eventsTo,
+    boolean byPage) {
 
   public boolean live() {
     return state.equals("live");
@@ -49,7 +51,8 @@ public record Report(
         false,
         gapFrom,
         gapTo,
-        Math.min(eventsTo, lastPos));
+        Math.min(eventsTo, lastPos),
+        false);
   }
 
   boolean sameStateAs(Report other) {

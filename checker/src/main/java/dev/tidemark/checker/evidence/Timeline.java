@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,10 @@ public final class Timeline {
   private @Nullable Report firstOfSpan;
   private final List<Phase> phases = new ArrayList<>();
   private final Set<Stretch> gaps = new LinkedHashSet<>();
+
+  /** By generation, the position of the first report after each copy by page. */
+  private final NavigableMap<Long, Long> copiesByPage = new TreeMap<>();
+
   private @Nullable Report latest;
   private @Nullable Report firstOfEpoch;
   private int copies;
@@ -47,9 +54,23 @@ public final class Timeline {
     phases.add(new Phase(Long.MIN_VALUE, Promise.UNSURE, false));
   }
 
+  /**
+   * Whether it may be in a copy by page at this position, and so have only some copies of a row.
+   */
+  public boolean copiesByPageAt(long pos) {
+    Map.Entry<Long, Long> copy = copiesByPage.floorEntry(pos);
+    return copy != null && pos <= copy.getValue();
+  }
+
   public void add(Report report) {
     Report previous = latest;
     latest = report;
+    if (previous != null && previous.byPage()) {
+      copiesByPage.put(previous.generation(), report.pos());
+    }
+    if (report.byPage()) {
+      copiesByPage.put(report.generation(), Long.MAX_VALUE);
+    }
     if (previous != null && previous.epoch() != report.epoch()) {
       firstOfEpoch = report;
       phases.subList(1, phases.size()).clear();

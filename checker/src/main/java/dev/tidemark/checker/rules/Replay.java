@@ -138,7 +138,8 @@ final class Replay {
     }
     if ((table.exists() || causes.witnessesDdl()) && !Stretch.anyHolds(unrecorded, pos)) {
       if (own && !hidden) {
-        rows.judge(pos, live, weakest == Timeline.Promise.COPYING);
+        boolean byPage = lanes.stream().anyMatch(lane -> lane.timeline.copiesByPageAt(pos));
+        rows.judge(pos, live, weakest == Timeline.Promise.COPYING, byPage);
       }
       // A move costs no event, so a moved table owes each that no report has disclaimed.
       boolean moved =

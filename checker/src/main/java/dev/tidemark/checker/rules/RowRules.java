@@ -14,7 +14,8 @@ import java.util.function.Consumer;
  * <p>The checker does not know which part of a table is covered, and need not. A record may touch a
  * row only if it is covered, so the row must then equal the source, and go on doing so until that
  * copy ends. A row that no record has touched stays at zero in a first copy, and frozen in a
- * repair.
+ * repair. A copy by page covers some copies of a row before others, so until it ends a count need
+ * only be no higher than the source's. One that is too low then shows once the table is live.
  */
 final class RowRules {
   private final int lanes;
@@ -103,7 +104,7 @@ final class RowRules {
   }
 
   /** {@code live} has the lanes that progress calls so at this position. */
-  void judge(long pos, BitSet live, boolean copying) {
+  void judge(long pos, BitSet live, boolean copying, boolean byPage) {
     String claim = exact.isEmpty() ? "live" : "exact";
     exact.or(live);
     if (pos < disturbedPos) {
@@ -113,6 +114,11 @@ final class RowRules {
     if (exact.cardinality() == lanes) {
       // The rows whose lane is not known are in one of them.
       exact.set(lanes);
+    } else if (byPage) {
+      requireNoSurplus(emitted, pos);
+      if (copying) {
+        requireNoSurplus(written, pos);
+      }
     } else {
       judgeTouchedRows(pos, copying);
     }
@@ -141,6 +147,15 @@ final class RowRules {
       long row = written.get(index);
       if (counts.settled(row) || (pos < disturbedPos && counts.inOutput(row) != 0)) {
         requireEqual(row, pos, "a row that was copied missed a change");
+      }
+    }
+  }
+
+  private void requireNoSurplus(Longs rows, long pos) {
+    for (int index = 0; index < rows.size(); index++) {
+      long row = rows.get(index);
+      if (counts.inOutput(row) > counts.inSource(row)) {
+        broken.accept("a copy by page has too many of a row at pos " + pos + "; " + describe(row));
       }
     }
   }

@@ -52,7 +52,7 @@ final class RangePlan {
   /** Returns how many tasks were issued, at most {@code room}. */
   int issue(
       CopyView table, List<Chunk> uncovered, @Nullable Repair repair, Urgency urgency, int room) {
-    boolean ordered = repair == null && !table.capture().chunkColumns().isEmpty();
+    boolean ordered = repair == null && table.capture().hasRanges();
     long chunks = table.estimatedBytes() / chunkBytes;
     if (ordered && table.regions().isEmpty() && Math.max(chunks, issued) >= SURVEY_FROM_CHUNKS) {
       if (issuedTasks.standing(Kind.SURVEY).findAny().isPresent()) {
@@ -123,8 +123,7 @@ final class RangePlan {
 
   /** Some free ranges, each with its uncovered hashes. One that is open above comes first. */
   private Collection<List<Chunk>> free(CopyView table, List<Chunk> uncovered, long most) {
-    RangeSet taken =
-        new RangeSet(new ValueAxis(table.capture().shape(), table.capture().chunkColumns()));
+    RangeSet taken = new RangeSet(new ValueAxis(table.capture()));
     issuedTasks.standing(Kind.READ).forEach(issued -> taken.add(issued.status().chunk().range()));
     List<Chunk> ordered = new ArrayList<>(uncovered);
     ordered.sort(Comparator.comparing(chunk -> !chunk.range().to().isEmpty()));

@@ -189,7 +189,7 @@ final class TablePlan {
   boolean needsScan() {
     boolean unordered =
         table.repair()
-            || table.capture().chunkColumns().isEmpty()
+            || !table.capture().hasRanges()
             || table.regions().map(List::isEmpty).orElse(false);
     return table.readable()
         && !table.retracting()
@@ -286,7 +286,7 @@ final class TablePlan {
       case GIVE_UP -> !table.windows().containsKey(issued.status().read());
       case SCAN -> false;
       case READ, FOLD -> {
-        ValueAxis axis = new ValueAxis(table.capture().shape(), table.capture().chunkColumns());
+        ValueAxis axis = new ValueAxis(table.capture());
         yield table.uncovered().stream()
             .noneMatch(left ->
                 left.fromHash() < taken.toHash()

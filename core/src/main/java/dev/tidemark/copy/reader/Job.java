@@ -41,25 +41,31 @@ interface Job extends AutoCloseable {
     };
   }
 
+  private static TaskRunner.Step survey(JobContext context, int parts) {
+    List<List<String>> bounds;
+    try (Snapshot snapshot = context.session().snapshot(context.capture().shape())) {
+      bounds =
+          context.capture().byPage()
+              ? PageRanges.regions(snapshot, parts)
+              : alongIndex(snapshot, context.capture().chunkColumns(), parts);
+    }
+    return context.finish(new Mark.Regions(context.placement(), context.generation(), bounds));
+  }
+
   /**
    * A sample loses a bound for each part that lies inside a tie. Where ties hold a quarter of the
    * table, the index cannot spread the work, and no regions at all tell the planner to scan. So
    * they do if the index does not follow the order in which the rows are stored, or if the bounds
    * are too long to keep in a mark and in every checkpoint.
    */
-  private static TaskRunner.Step survey(JobContext context, int parts) {
-    List<Integer> columns = context.capture().chunkColumns();
-    List<List<String>> bounds;
-    boolean scan;
-    try (Snapshot snapshot = context.session().snapshot(context.capture().shape())) {
-      bounds = snapshot.sample(columns, parts);
-      scan =
-          4 * bounds.size() < 3 * parts
-              || bounds.stream().flatMap(List::stream).mapToLong(String::length).sum()
-                  > MAX_BOUNDS_CHARS
-              || snapshot.isScattered(columns, bounds.get(bounds.size() / 2));
-    }
-    return context.finish(
-        new Mark.Regions(context.placement(), context.generation(), scan ? List.of() : bounds));
+  private static List<List<String>> alongIndex(
+      Snapshot snapshot, List<Integer> columns, int parts) {
+    List<List<String>> bounds = snapshot.sample(columns, parts);
+    boolean scan =
+        4 * bounds.size() < 3 * parts
+            || bounds.stream().flatMap(List::stream).mapToLong(String::length).sum()
+                > MAX_BOUNDS_CHARS
+            || snapshot.isScattered(columns, bounds.get(bounds.size() / 2));
+    return scan ? List.of() : bounds;
   }
 }

@@ -118,11 +118,18 @@ final class ReadJob implements Job {
 
   private TaskRunner.Step takeSnapshot() {
     snapshot = context.session().snapshot(context.capture().shape());
+    boolean byPage = context.capture().byPage();
+    if (byPage && !PageRanges.fit(snapshot, range)) {
+      closeSnapshot();
+      return context.finish(new Mark.Rewritten(context.placement(), context.generation()));
+    }
     if (!work.whole()) {
       long rows =
           Math.max(1, context.chunkLimits().chunkBytes() / (work.rowBytes() + ROW_OVERHEAD_BYTES));
       Optional<List<String>> bound =
-          snapshot.boundAfter(context.capture().chunkColumns(), range, rows);
+          byPage
+              ? PageRanges.boundAfter(snapshot, range, rows)
+              : snapshot.boundAfter(context.capture().chunkColumns(), range, rows);
       if (bound.isPresent()) {
         // The rest of the range can go to another reader while this one is still reading.
         range = new Range(range.from(), bound.get());
@@ -141,7 +148,11 @@ final class ReadJob implements Job {
   private TaskRunner.Step read(Snapshot open) {
     token = open.token();
     try (RowCollector rowCollector = new RowCollector(context, multiset)) {
-      open.read(context.capture().chunkColumns(), range, rowCollector);
+      if (context.capture().byPage()) {
+        PageRanges.read(open, range, rowCollector);
+      } else {
+        open.read(context.capture().chunkColumns(), range, rowCollector);
+      }
       closeSnapshot();
     }
     return next(Stage.PACK);

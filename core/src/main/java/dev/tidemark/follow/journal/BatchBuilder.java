@@ -3,8 +3,14 @@ package dev.tidemark.follow.journal;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.source.Description;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * mark     = 5 | number | sized mark
  * commit   = 6
  * selected = 7 | number | relation | layout: 4 | sized before | sized after | count | field*
+ * paged    = 8 | old page: 8 | new page: 8 | row
  * field    = sized name | type id: 4 | modifier: 4 | standing: 1
  * </pre>
  *
@@ -41,9 +48,14 @@ public final class BatchBuilder {
   static final int MARK = 5;
   static final int COMMIT = 6;
   static final int SELECTED_ROW = 7;
+  static final int PAGED_ROW = 8;
 
   private static final int KEPT_BUFFER_BYTES = 256 << 10;
 
+  /** Room for the pages of the change at this address, at this offset of the entries. */
+  private record Blank(long address, int offset) {}
+
+  private final List<Blank> blanks = new ArrayList<>();
   private ByteWriter entries = new ByteWriter(1024);
   private @Nullable LastTransaction previous;
   private Entry.@Nullable Begin latest;
@@ -67,6 +79,34 @@ public final class BatchBuilder {
     entries.writeInt(layout);
     entries.writeSized(before);
     entries.writeSized(after);
+  }
+
+  /** Gives the next row room for its pages. They must be {@linkplain #fillPages filled in}. */
+  public void leaveRoomForPages(long address) {
+    entries.writeByte(PAGED_ROW);
+    blanks.add(new Blank(address, entries.length()));
+    entries.writeLong(0);
+    entries.writeLong(0);
+  }
+
+  /** The addresses of the changes whose pages have yet to be filled in. */
+  public Stream<Long> lackingPages() {
+    return blanks.stream().map(Blank::address);
+  }
+
+  public boolean lacksPages() {
+    return !blanks.isEmpty();
+  }
+
+  /** Takes one item for each of {@link #lackingPages}. */
+  public void fillPages(Iterator<Pages> found) {
+    for (Blank blank : blanks) {
+      Pages pages = found.next();
+      ByteBuffer.wrap(entries.array(), blank.offset(), 2 * Long.BYTES)
+          .putLong(pages.before().pack())
+          .putLong(pages.after().pack());
+    }
+    blanks.clear();
   }
 
   public void truncate(long number, long relation) {

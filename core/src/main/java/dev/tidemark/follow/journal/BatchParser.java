@@ -5,8 +5,11 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.chunk.Page;
+import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.source.Description;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +63,8 @@ public final class BatchParser {
     return switch (in.readByte()) {
       case BatchBuilder.BEGIN ->
           new Entry.Begin(in.readVarLong(), in.readVarLong(), in.readVarLong());
-      case BatchBuilder.ROW -> row(in);
+      case BatchBuilder.ROW -> row(in, Pages.UNKNOWN);
+      case BatchBuilder.PAGED_ROW -> pagedRow(in);
       case BatchBuilder.SELECTED_ROW -> selectedRow(in);
       case BatchBuilder.TRUNCATE -> new Entry.Truncate(in.readVarLong(), in.readVarLong());
       case BatchBuilder.ALTERED -> altered(in);
@@ -70,8 +74,19 @@ public final class BatchParser {
     };
   }
 
-  private static Entry row(ByteReader in) {
-    return new Entry.Row(in.readVarLong(), in.readVarLong(), in.readInt(), image(in), image(in));
+  private static Entry pagedRow(ByteReader in) {
+    Slice bytes = in.read(2 * Long.BYTES);
+    ByteBuffer packed = ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length());
+    Pages pages = new Pages(Page.unpack(packed.getLong()), Page.unpack(packed.getLong()));
+    if (in.readByte() != BatchBuilder.ROW) {
+      throw new DamagedDataException("a journal batch has pages that no row follows");
+    }
+    return row(in, pages);
+  }
+
+  private static Entry row(ByteReader in, Pages pages) {
+    return new Entry.Row(
+        in.readVarLong(), in.readVarLong(), in.readInt(), image(in), image(in), pages);
   }
 
   /** A small row may wait for Kafka, and must not keep a large neighbour in memory meanwhile. */
@@ -85,7 +100,7 @@ public final class BatchParser {
   }
 
   private static Entry selectedRow(ByteReader in) {
-    Entry row = row(in);
+    Entry row = row(in, Pages.UNKNOWN);
     for (long left = in.readVarLong(); left > 0; left--) {
       var _ = in.readSized();
       var _ = in.read(2 * Integer.BYTES + 1);

@@ -1,6 +1,7 @@
 package dev.tidemark.follow.journal;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.source.Description;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,20 @@ public sealed interface Entry {
     }
   }
 
-  /** A row changed. */
-  record Row(long number, long relation, int layout, @Nullable Slice before, @Nullable Slice after)
-      implements Entry {}
+  /** A row changed. Its pages are known while its table may be being copied by page. */
+  record Row(
+      long number,
+      long relation,
+      int layout,
+      @Nullable Slice before,
+      @Nullable Slice after,
+      Pages pages)
+      implements Entry {
+    public Row(
+        long number, long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+      this(number, relation, layout, before, after, Pages.UNKNOWN);
+    }
+  }
 
   /** A table was emptied. */
   record Truncate(long number, long relation) implements Entry {}

@@ -4,10 +4,13 @@ import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.Pages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts the log into each shard's chain of batches. */
@@ -19,6 +22,7 @@ final class Batcher {
 
   private final int splitBytes;
   private final Runnable onIntroduced;
+  private final Function<List<Long>, List<Pages>> pages;
   private final Feed[] feeds;
   private final List<Feed> inTransaction = new ArrayList<>();
 
@@ -52,6 +56,7 @@ final class Batcher {
   /**
    * A transaction is split over batches only once it has taken one past {@code splitBytes}.
    *
+   * @param pages as {@link dev.tidemark.source.LogTail#pages}
    * @param onIntroduced runs once every shard has a batch, and before any gets an entry
    */
   Batcher(
@@ -59,7 +64,9 @@ final class Batcher {
       List<Batch.Lineage> lineages,
       long start,
       int splitBytes,
+      Function<List<Long>, List<Pages>> pages,
       Runnable onIntroduced) {
+    this.pages = pages;
     this.outbox = outbox;
     this.splitBytes = splitBytes;
     this.onIntroduced = onIntroduced;
@@ -185,7 +192,18 @@ final class Batcher {
     }
   }
 
+  /** One question to the source serves every shard. */
+  private void fillPages() {
+    List<Long> addresses =
+        Arrays.stream(feeds).flatMap(feed -> feed.builder.lackingPages()).toList();
+    Iterator<Pages> found = pages.apply(addresses).iterator();
+    Arrays.stream(feeds).forEachOrdered(feed -> feed.builder.fillPages(found));
+  }
+
   private void send(Feed feed, Cursor to, long stamp) {
+    if (feed.builder.lacksPages()) {
+      fillPages();
+    }
     Batch.Lineage lineage = feed.lineage.journaled(journaledPos);
     outbox.append(feed.shard, feed.builder.finish(lineage, floor, feed.from, to, stamp), to);
     feed.from = to;

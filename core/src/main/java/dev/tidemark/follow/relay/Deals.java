@@ -46,6 +46,8 @@ final class Deals {
   /** Those that may be such, with the position to be reported. */
   private final Map<Long, Long> mayRetire = new HashMap<>();
 
+  private final PagedRelations paged = new PagedRelations();
+
   private long nextMillis = Long.MIN_VALUE;
 
   /** {@code progress} must not wait. Reports from below {@code leastPos} prove nothing. */
@@ -76,6 +78,15 @@ final class Deals {
 
   void expectRetirement(long relation, long pos) {
     mayRetire.put(relation, Math.max(pos, leastPos));
+  }
+
+  /** From this transaction on, a lane may be copying the relation by page. */
+  void expectCopyByPage(long relation, long pos) {
+    paged.add(relation, Math.max(pos, leastPos));
+  }
+
+  boolean needsPages(long relation) {
+    return paged.has(relation);
   }
 
   boolean isRetired(long relation) {
@@ -110,13 +121,15 @@ final class Deals {
         .forEach((relation, pos) ->
             Deal.among(relation, routes.of(relation), lanesSince.apply(relation, pos))
                 .ifPresent(deal -> settle(relation, deal)));
+    BiFunction<Long, Long, Optional<List<LaneProgress>>> allLanesSince =
+        (relation, pos) ->
+            Optional.of(lanesSince.apply(relation, pos))
+                .filter(lanes -> lanes.size() == routes.of(relation).length)
+                .map(lanes -> lanes.values().stream().flatMap(List::stream).toList());
     new TreeMap<>(mayRetire)
-        .forEach((relation, pos) -> {
-          var lanes = lanesSince.apply(relation, pos);
-          if (lanes.size() == routes.of(relation).length) {
-            judge(relation, lanes.values().stream().flatMap(List::stream).toList());
-          }
-        });
+        .forEach((relation, pos) ->
+            allLanesSince.apply(relation, pos).ifPresent(lanes -> judge(relation, lanes)));
+    paged.review(allLanesSince);
   }
 
   private void judge(long relation, List<LaneProgress> lanes) {

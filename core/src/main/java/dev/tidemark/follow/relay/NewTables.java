@@ -70,6 +70,12 @@ final class NewTables implements LogListener {
   }
 
   @Override
+  public void change(
+      long relation, int layout, @Nullable Slice before, @Nullable Slice after, long address) {
+    caughtUp().change(relation, layout, before, after, address);
+  }
+
+  @Override
   public void truncate(long relation) {
     caughtUp().truncate(relation);
   }

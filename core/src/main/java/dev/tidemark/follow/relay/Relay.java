@@ -92,6 +92,7 @@ public final class Relay implements AutoCloseable {
               lineages,
               start,
               splitBytes,
+              tail::pages,
               () -> {
                 // After a crash, a source that knew only of an earlier epoch would pass for a
                 // backup.
@@ -111,6 +112,9 @@ public final class Relay implements AutoCloseable {
       JournaledStarts starts = new JournaledStarts(journal::newestFirst, epoch, start);
       Deals deals =
           new Deals(progress, admission::includes, starts, epoch, Math.max(start, headPos + 1));
+      if (tail.hasToldPages()) {
+        routes.forEach(route -> deals.expectCopyByPage(route.relation(), 0));
+      }
       router = new Router(batcher, tail.gates()::passes, journal.shards(), routes, deals);
       listener =
           new NewTables(

@@ -1,6 +1,7 @@
 package dev.tidemark.follow.relay;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
@@ -53,7 +54,12 @@ final class Router implements LogListener {
 
   @Override
   public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+    change(relation, layout, before, after, 0);
+  }
 
+  @Override
+  public void change(
+      long relation, int layout, @Nullable Slice before, @Nullable Slice after, long address) {
     number++;
 
     Deal deal = deals.of(relation);
@@ -68,7 +74,11 @@ final class Router implements LogListener {
         // No lane takes a change in another layout for a row.
         batcher.builder(shard, number).row(number, relation, ~layout, null, NO_VALUES);
       } else {
-        batcher.builder(shard, number).row(number, relation, layout, before, after);
+        BatchBuilder builder = batcher.builder(shard, number);
+        if (address != 0 && deals.needsPages(relation)) {
+          builder.leaveRoomForPages(address);
+        }
+        builder.row(number, relation, layout, before, after);
       }
     }
   }
@@ -106,6 +116,9 @@ final class Router implements LogListener {
       deals.leftOut.mayStart(started.getAsLong());
     } else if (mark instanceof Mark.Retire retire && retire.listedAfter() == null) {
       routes.relations(retire.placement()).forEach(one -> deals.expectRetirement(one, pos));
+    }
+    if (mark instanceof Mark.Start start && start.capture().byPage()) {
+      deals.expectCopyByPage(start.relation(), pos);
     }
     if (!gates.test(mark)) {
       return;

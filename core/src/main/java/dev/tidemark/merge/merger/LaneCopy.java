@@ -10,6 +10,7 @@ import dev.tidemark.merge.window.Windows;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.CopyMap;
 import dev.tidemark.model.chunk.Coverage;
+import dev.tidemark.model.chunk.Page;
 import dev.tidemark.model.chunk.Point;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.ValueAxis;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's copy or repair in one generation: what is covered, and which chunks count. */
@@ -52,6 +54,9 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   /**
    * @param truncatedBy the transaction whose truncate or alteration began the generation, or zero
+   * @param byPage only a first copy that a start mark began can be, as the relay looks pages up
+   *     from there
+   * @param file the one that its pages are of, if it goes by page and has met any; or zero
    */
   record Saved(
       Terms terms,
@@ -62,12 +67,16 @@ final class LaneCopy implements CopyView, AutoCloseable {
       long copiedRows,
       long copiedBytes,
       Windows.Saved windows,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPage,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long file) {
 
-    static Saved start(Terms terms) {
+    static Saved start(Terms terms, Capture capture) {
+      boolean byPage = capture.byPage() && terms.mode() == Mode.FRESH;
       boolean readsNothing = terms.mode() == Mode.RETRACT;
       long barrier = readsNothing ? 0 : UNKNOWN;
-      return new Saved(terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0);
+      return new Saved(
+          terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0, byPage, 0);
     }
 
     /**
@@ -77,7 +86,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
     static Saved afterTruncate(Terms terms, @Nullable Saved ended, long txid) {
       long barrier = ended == null ? 0 : ended.barrier();
       boolean past = ended == null || ended.pastBarrier();
-      return new Saved(terms, barrier, past, null, List.of(), 0, 0, Windows.Saved.NONE, txid);
+      return new Saved(
+          terms, barrier, past, null, List.of(), 0, 0, Windows.Saved.NONE, txid, false, 0);
     }
 
     /**
@@ -101,7 +111,9 @@ final class LaneCopy implements CopyView, AutoCloseable {
           copiedRows,
           copiedBytes,
           Windows.Saved.NONE,
-          txid);
+          txid,
+          byPage,
+          file);
     }
   }
 
@@ -117,6 +129,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
   private final Map<Point, List<String>> regionPoints = new TreeMap<>();
   private final long truncatedBy;
   private final Mode mode;
+  private long file;
   private long barrier;
   private boolean pastBarrier;
   private int scanPercent;
@@ -135,13 +148,14 @@ final class LaneCopy implements CopyView, AutoCloseable {
     this.lane = lane;
     shard = lane.shard;
     hasher = capture.hasher();
-    this.capture = capture;
+    this.capture = saved.byPage() ? capture : capture.notByPage();
+    file = saved.file();
     this.windows = windows;
     terms = saved.terms();
     mode = terms.mode();
     estimatedBytes = terms.estimatedBytes();
     estimatedRows = terms.estimatedRows();
-    axis = new ValueAxis(capture.shape(), capture.chunkColumns());
+    axis = new ValueAxis(this.capture);
     coverage = new Coverage(axis, saved.covered());
     truncatedBy = saved.truncatedBy();
     barrier = saved.barrier();
@@ -163,7 +177,9 @@ final class LaneCopy implements CopyView, AutoCloseable {
         copiedRows,
         copiedBytes,
         windows.save(),
-        truncatedBy);
+        truncatedBy,
+        capture.byPage(),
+        file);
   }
 
   /** Takes its place under a shape in which the rows mean the same. */
@@ -192,8 +208,19 @@ final class LaneCopy implements CopyView, AutoCloseable {
     return terms.frozen();
   }
 
-  boolean covers(Slice image, long hash) {
-    return coverage.contains(image, hash);
+  /** Whether pages of this file can be compared with those that it has met. Zero is no file. */
+  boolean acceptFile(long other) {
+    file = file == 0 ? other : file;
+    return other != 0 && other == file;
+  }
+
+  /** As {@link ValueAxis#locate}. That is the form that {@link #covers} and the windows take. */
+  Slice locate(Slice image, Page page) {
+    return axis.locate(image, page);
+  }
+
+  boolean covers(Slice located, long hash) {
+    return coverage.contains(located, hash);
   }
 
   /** After a truncate no start mark tells the table's size, but its changes add up to it. */
@@ -257,7 +284,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
   /** Gives the chunk's rows as they are at the high mark, and covers it. */
   void reconcile(Mark.High high, List<Segment> staged, Consumer<Segment> sink) {
     try (RowMultiset unseen = shard.spills.newTally(hasher)) {
-      windows.fold(high, axis.within(high.chunk().range()), unseen);
+      Predicate<Slice> inRange = axis.within(high.chunk().range());
+      windows.fold(high, located -> inRange.test(located) ? axis.image(located) : null, unseen);
       if (windows.isByKey(high.read())) {
         new KeyReconciler(capture, unseen.sorted(), sink).run(staged);
       } else if (UnorderedReconciler.appliesTo(staged)) {

@@ -45,6 +45,8 @@ final class LaneLifecycle {
       case Mark.Regions regions ->
           copyOf(lane, regions.generation()).ifPresent(copy -> copy.cut(regions.bounds()));
       case Mark.Stale stale -> stale(lane, stale);
+      case Mark.Rewritten rewritten ->
+          copyOf(lane, rewritten.generation()).ifPresent(_ -> lane.freeze());
       case Mark.OutputLost lost ->
           copyOf(lane, lost.generation()).ifPresent(copy -> outputLost(lane, copy));
       case Mark.Created created -> created(lane, created);

@@ -3,6 +3,9 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.BlobValueException;
+import dev.tidemark.model.chunk.Page;
+import dev.tidemark.model.chunk.Pages;
+import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
@@ -69,18 +72,23 @@ final class LaneMerger {
         && copy.capture().shape().relation() == row.relation()
         && copy.capture().shape().layout() == row.layout()
         && lane.shard.pos() >= copy.generation()) {
-      Half before = half(lane, copy, change.before());
-      Half after = half(lane, copy, change.after());
+      Half before = half(lane, copy, change.before(), row.pages().before());
+      Half after = half(lane, copy, change.after(), row.pages().after());
       if (before != null && !before.covered()) {
-        copy.windows.restore(before.hash(), -1, before.image());
+        copy.windows.restore(before.hash(), -1, before.located());
       }
       if (after != null && !after.covered()) {
-        copy.windows.restore(after.hash(), 1, after.image());
+        copy.windows.restore(after.hash(), 1, after.located());
       }
     }
   }
 
   static void high(LaneState lane, Mark.High high) {
+    if (!high.chunk().range().equals(Range.ALL)) {
+      LaneLifecycle.copyOf(lane, high.generation())
+          .filter(copy -> copy.capture().byPage())
+          .ifPresent(_ -> freezeAtAnotherFile(lane, Page.fileOf(high.chunk().range())));
+    }
     LaneCopy copy = LaneLifecycle.copyOf(lane, high.generation()).orElse(null);
     if (copy != null && copy.counts(high) && (high.repair() || !copy.retracting())) {
       emit(lane, copy, high);
@@ -98,14 +106,22 @@ final class LaneMerger {
     return exact ? RecordFlags.EXACT : RecordFlags.LAST;
   }
 
-  private record Half(Slice image, long hash, boolean covered) {}
+  /** {@code located} is as {@link LaneCopy#locate} gives it. */
+  private record Half(Slice image, Slice located, long hash, boolean covered) {}
 
   private static void halves(LaneState lane, Row change) {
     Half before;
     Half after;
+    Pages pages = change.entry().pages();
+    if (change.before().image != null) {
+      freezeAtAnotherFile(lane, pages.before().file());
+    }
+    if (change.after().image != null) {
+      freezeAtAnotherFile(lane, pages.after().file());
+    }
     try {
-      before = half(lane, lane.copy(), change.before());
-      after = half(lane, lane.copy(), change.after());
+      before = half(lane, lane.copy(), change.before(), pages.before());
+      after = half(lane, lane.copy(), change.after(), pages.after());
     } catch (UnorderedValueException | BlobValueException e) {
       // The value has no place in its column's order, so we cannot tell whether it is covered. A
       // lane that is frozen or stopped covers nothing, so the change then goes to early.
@@ -114,8 +130,8 @@ final class LaneMerger {
       } else {
         lane.freeze();
       }
-      before = half(lane, null, change.before());
-      after = half(lane, null, change.after());
+      before = half(lane, null, change.before(), Page.UNKNOWN);
+      after = half(lane, null, change.after(), Page.UNKNOWN);
     }
     LaneEmitter emitter = lane.output.emitter;
     boolean early = keepIfUncovered(lane, before, -1);
@@ -133,19 +149,32 @@ final class LaneMerger {
     }
   }
 
+  /**
+   * A copy by page cannot tell what is covered once the table is rewritten, or a page is unknown.
+   */
+  private static void freezeAtAnotherFile(LaneState lane, long file) {
+    LaneCopy copy = lane.copy();
+    if (copy != null && copy.capture().byPage() && !copy.acceptFile(file)) {
+      lane.freeze();
+    }
+  }
+
   private static boolean namesOtherKeys(Capture capture) {
     return capture.settings().format().hasKeyedSinks() && !capture.shape().key().isEmpty();
   }
 
   /** Null if there is no such half, or it belongs to another lane. */
-  private static @Nullable Half half(LaneState lane, @Nullable LaneCopy copy, HashedImage half) {
+  private static @Nullable Half half(
+      LaneState lane, @Nullable LaneCopy copy, HashedImage half, Page page) {
     Slice image = half.image;
     if (image == null
         || !half.belongsTo(lane, copy == null ? lane.table().hasher() : copy.hasher)) {
       return null;
     }
     long hash = half.hash();
-    return new Half(image, hash, copy == null ? lane.isLive() : copy.covers(image, hash));
+    Slice located = copy == null ? image : copy.locate(image, page);
+    return new Half(
+        image, located, hash, copy == null ? lane.isLive() : copy.covers(located, hash));
   }
 
   private static boolean keepIfUncovered(LaneState lane, @Nullable Half half, long count) {
@@ -154,7 +183,7 @@ final class LaneMerger {
     }
     LaneCopy copy = lane.copy();
     if (copy != null) {
-      copy.windows.add(half.hash(), count, half.image());
+      copy.windows.add(half.hash(), count, half.located());
       copy.weigh(count, half.image());
     }
     return true;

@@ -61,7 +61,8 @@ final class LaneReporter {
         awaitsItsJump(lane) ? emitted.seq() : null,
         lane.output.ownSeq(),
         lane.output.isLeft(),
-        disowned && relation == 0 ? lane.output.owner() : 0);
+        disowned && relation == 0 ? lane.output.owner() : 0,
+        copy != null && copy.capture().byPage());
   }
 
   private static boolean awaitsItsJump(LaneState lane) {

@@ -293,7 +293,7 @@ final class LaneState {
   void beginCopy(LaneCopy.Mode mode, long estimatedBytes, long estimatedRows) {
     move(mode == LaneCopy.Mode.FRESH ? Work.Step.COPY : Work.Step.REPAIR);
     LaneCopy.Terms terms = terms(mode, estimatedBytes, estimatedRows);
-    copy = new LaneCopy(this, table().capture(), LaneCopy.Saved.start(terms));
+    copy = new LaneCopy(this, table().capture(), LaneCopy.Saved.start(terms, table().capture()));
   }
 
   /**
@@ -328,7 +328,9 @@ final class LaneState {
     work = work.after(Work.Step.REPAIR);
     generation = shard.pos();
     long rows = output.emitter.save().digest().rows();
-    retraction = newRetraction(LaneCopy.Saved.start(terms(LaneCopy.Mode.RETRACT, 0, rows)));
+    retraction =
+        newRetraction(
+            LaneCopy.Saved.start(terms(LaneCopy.Mode.RETRACT, 0, rows), output.capture()));
   }
 
   void endRetraction() {

@@ -126,6 +126,7 @@ final class TableEvents {
       case Mark.Heartbeat _, Mark.Stale _ -> "its schema changed unannounced";
       case Mark.Unsent _ -> "the source could not send a transaction's rows";
       case Mark.Undecoded _ -> "the source could not decode a transaction";
+      case Mark.Rewritten _ -> "it was rewritten during its copy";
       case Mark.OutputLost _ -> "its topic no longer holds what was emitted";
       case Mark.Created _ -> "a new table has taken its name";
       case Mark.Retire _ -> "it may get the keys of a partition that is gone";

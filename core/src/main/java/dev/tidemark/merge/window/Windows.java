@@ -12,7 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -154,12 +154,15 @@ public final class Windows implements AutoCloseable {
    * one before. As a keyed image comes and goes in turn, its sum is then never zero, and has the
    * sign of its last change.
    */
-  public void fold(Mark.High high, Predicate<Slice> inRange, RowMultiset multiset) {
+  public void fold(
+      Mark.High high, Function<Slice, @Nullable Slice> imageIfInRange, RowMultiset multiset) {
     long step = isByKey(high.read()) ? 1 : 0;
     long[] weight = {1};
     WindowBuffer.Visitor visitor =
-        (hash, txid, count, image) -> {
-          if (high.chunk().hasHash(hash) && !high.token().sees(txid) && inRange.test(image)) {
+        (hash, txid, count, kept) -> {
+          boolean isUnseen = high.chunk().hasHash(hash) && !high.token().sees(txid);
+          Slice image = isUnseen ? imageIfInRange.apply(kept) : null;
+          if (image != null) {
             multiset.add(hash, image, count * weight[0]);
             weight[0] += step;
           }

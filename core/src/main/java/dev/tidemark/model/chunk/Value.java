@@ -31,6 +31,10 @@ record Value(int band, BigDecimal number, Slice bytes) implements Comparable<Val
     }
   }
 
+  static Value of(long number) {
+    return new Value(0, BigDecimal.valueOf(number), NO_BYTES);
+  }
+
   private static Value number(String text) {
     return switch (text) {
       case "-Infinity" -> band(-1);

@@ -2,23 +2,59 @@ package dev.tidemark.model.chunk;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Finds where one table's rows and bounds lie on the value axis. */
+/**
+ * Finds where one table's rows and bounds lie on the value axis. In a copy by page, that axis is
+ * the pages' numbers, and each image must first be {@linkplain #locate given its page}.
+ */
 public final class ValueAxis {
   private final List<Column> columns;
   private final List<Integer> chunkColumns;
 
+  private final boolean byPage;
+
+  public ValueAxis(Capture capture) {
+    this(capture.shape(), capture.chunkColumns(), capture.byPage());
+  }
+
   public ValueAxis(Shape shape, List<Integer> chunkColumns) {
+    this(shape, chunkColumns, false);
+  }
+
+  private ValueAxis(Shape shape, List<Integer> chunkColumns, boolean byPage) {
+    this.byPage = byPage;
     this.columns = chunkColumns.stream().map(shape.columns()::get).toList();
     this.chunkColumns = chunkColumns;
   }
 
+  /** The image, with whatever else this axis needs to place it. */
+  public Slice locate(Slice image, Page page) {
+    if (!byPage) {
+      return image;
+    }
+    ByteBuffer located = ByteBuffer.allocate(image.length() + Long.BYTES);
+    return Slice.of(
+        located.put(image.array(), image.offset(), image.length()).putLong(page.number()).array());
+  }
+
+  /** Undoes {@link #locate}. */
+  public Slice image(Slice located) {
+    return byPage
+        ? new Slice(located.array(), located.offset(), located.length() - Long.BYTES)
+        : located;
+  }
+
   public Point of(Slice image) {
+    if (byPage) {
+      return ofPage(ByteBuffer.wrap(image.array()).getLong(image.end() - Long.BYTES));
+    }
     List<Value> values = new ArrayList<>(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       Slice cell = Image.cell(image, chunkColumns.get(index));
@@ -40,6 +76,9 @@ public final class ValueAxis {
 
   /** The place of a bound that is not open. */
   public Point at(List<String> bound) {
+    if (byPage) {
+      return ofPage(Page.at(bound).number());
+    }
     List<Value> values = new ArrayList<>(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       values.add(Value.of(columns.get(index), Slice.utf8(bound.get(index))));
@@ -62,5 +101,9 @@ public final class ValueAxis {
 
   public boolean overlap(Range one, Range other) {
     return from(one).compareTo(to(other)) < 0 && from(other).compareTo(to(one)) < 0;
+  }
+
+  private static Point ofPage(long number) {
+    return Point.of(List.of(Value.of(number)));
   }
 }

@@ -381,6 +381,9 @@ public sealed interface Mark {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksOnlyLabels)
       implements ForTable {}
 
+  /** A reader found that the table no longer has the pages by which it is being copied. */
+  record Rewritten(Placement placement, long generation) implements ForTable {}
+
   /** A reader found that the retained output is not what was emitted, so it cannot be repaired. */
   record OutputLost(Placement placement, long generation) implements ForTable {}
 

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownSeq a release before 0.8.0 has kept the rows of earlier tables below this; or zero
  * @param closed whether its rows have stayed when their table ceased to be captured
  * @param owedRelation that of the rows which it has yet to delete, while {@code relation} is zero
+ * @param byPage whether its copy goes by page, so that the journal must have its changes' pages
  */
 public record LaneProgress(
     Placement placement,
@@ -78,7 +79,8 @@ public record LaneProgress(
     @Nullable Long deliveredSeq,
     long ownSeq,
     boolean closed,
-    long owedRelation) {
+    long owedRelation,
+    boolean byPage) {
 
   /** The relation whose rows it has or owes; zero if that is not known. */
   public long owner() {
@@ -125,7 +127,8 @@ public record LaneProgress(
         lastSeq,
         ownSeq,
         closed,
-        owedRelation);
+        owedRelation,
+        byPage);
   }
 
   /** Whether it has no events until the coordinator starts it, for which it needs no operator. */
@@ -180,7 +183,8 @@ public record LaneProgress(
         null,
         0,
         false,
-        0);
+        0,
+        false);
   }
 
   /** For a lane that has ended. */
@@ -228,7 +232,8 @@ public record LaneProgress(
         null,
         ownSeq,
         closed,
-        owedRelation);
+        owedRelation,
+        byPage);
   }
 
   /**
@@ -273,7 +278,8 @@ public record LaneProgress(
         before == null ? null : before.deliveredSeq,
         ownSeq,
         closed,
-        owedRelation);
+        owedRelation,
+        byPage);
   }
 
   public boolean asksFor(Ask ask) {

@@ -220,7 +220,8 @@ public final class ProgressJson {
       @Nullable Long usedSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long owedRelation) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long owedRelation,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPage) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -291,7 +292,8 @@ public final class ProgressJson {
           lane.deliveredSeq() == null ? null : lane.seq(),
           lane.ownSeq(),
           lane.closed(),
-          lane.owedRelation());
+          lane.owedRelation(),
+          lane.byPage());
     }
 
     LaneProgress toModel() {
@@ -361,7 +363,8 @@ public final class ProgressJson {
           usedSeq == null ? null : seq,
           ownSeq,
           closed,
-          owedRelation);
+          owedRelation,
+          byPage);
     }
   }
 }

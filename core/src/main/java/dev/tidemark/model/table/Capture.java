@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param chunkColumns the columns whose values bound chunks. Each has an order; if there are
  *     several, none is nullable. If there are none, the table is read in one scan.
+ * @param byPage whether a first copy takes the pages on which rows are stored for its chunk column
  * @param hashes null if the table's start has recorded none, and where no row is hashed
  */
 public record Capture(
@@ -22,13 +23,24 @@ public record Capture(
     Placement placement,
     Settings settings,
     List<Integer> chunkColumns,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPage) {
   /** The types whose Kafka keys only a further member keeps distinct, which older records lack. */
   private static final Pattern BLURRED =
       Pattern.compile("interval( .*|\\(.*)?|time(\\(\\d\\))? with time zone|.*\\[]");
 
   public Capture {
     settings = settings.completedFor(placement.topic());
+  }
+
+  /** For a table that is not copied by page. */
+  public Capture(
+      Shape shape,
+      Placement placement,
+      Settings settings,
+      List<Integer> chunkColumns,
+      @Nullable RowHashes hashes) {
+    this(shape, placement, settings, chunkColumns, hashes, false);
   }
 
   /** With no recorded hashes. */
@@ -51,7 +63,21 @@ public record Capture(
             || (next.continues(shape)
                 && shape.columns().stream().allMatch(column -> next.placeOf(column.id()) >= 0));
     return new Capture(
-        next, placement, settings, nextChunkColumns, keepsHashes ? hashes : hashesAfterDdl(next));
+        next,
+        placement,
+        settings,
+        nextChunkColumns,
+        keepsHashes ? hashes : hashesAfterDdl(next),
+        byPage);
+  }
+
+  public Capture notByPage() {
+    return byPage ? new Capture(shape, placement, settings, chunkColumns, hashes) : this;
+  }
+
+  /** Whether a first copy can cut the table into ranges, and needs no scan. */
+  public boolean hasRanges() {
+    return byPage || !chunkColumns.isEmpty();
   }
 
   private RowHashes hashesAfterDdl(Shape next) {

@@ -294,7 +294,8 @@ class DealsTest implements JournalWriter {
 
   private void beginRelay(long boot) {
     var lineages = Collections.nCopies(shards(), Fixtures.lineage(0, boot, pos, 4, 5));
-    batcher = new Batcher(new Outbox(this, spills), lineages, pos, 1 << 20, () -> {});
+    batcher =
+        new Batcher(new Outbox(this, spills), lineages, pos, 1 << 20, _ -> List.of(), () -> {});
     List<Route> routes = List.of(new Route(RELATION, TABLE));
     var starts = new JournaledStarts(this::newestFirst, 0, pos);
     router =

@@ -127,7 +127,7 @@ class OutboxTest {
     try (Outbox outbox = new Outbox(journal, spills)) {
       Router router =
           new Router(
-              new Batcher(outbox, List.of(lineage, lineage), 0, 1 << 20, () -> {}),
+              new Batcher(outbox, List.of(lineage, lineage), 0, 1 << 20, _ -> List.of(), () -> {}),
               _ -> true,
               2,
               List.of(),

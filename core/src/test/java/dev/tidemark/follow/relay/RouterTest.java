@@ -78,7 +78,8 @@ class RouterTest implements JournalWriter {
     Batch.Lineage lineage = Fixtures.lineage(1, 2, 3, 4, 5);
     try (Outbox outbox = new Outbox(this, spills)) {
       Batcher batcher =
-          new Batcher(outbox, List.of(lineage, lineage, lineage), 0, 1 << 20, () -> {});
+          new Batcher(
+              outbox, List.of(lineage, lineage, lineage), 0, 1 << 20, _ -> List.of(), () -> {});
       List<Route> routes = List.of(new Route(RELATION, FORMER), new Route(RELATION + 1, TAKEN));
       Router router =
           new Router(

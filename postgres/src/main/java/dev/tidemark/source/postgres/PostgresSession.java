@@ -163,6 +163,11 @@ final class PostgresSession implements Session {
   }
 
   @Override
+  public boolean tellsPages(long relation) {
+    return database.test(names.sql("SELECT @name@.tells_pages(?::oid)"), relation);
+  }
+
+  @Override
   public List<TableColumns> columns(List<Long> relations) {
     return new ColumnLookup(database, names).of(relations);
   }

@@ -31,12 +31,16 @@ final class MarkChooser {
   private static final long POLL_MILLIS = 2000;
   private static final long LONGEST_RETRY_MILLIS = 30_000;
 
+  /** A smaller table is read so soon that one snapshot does no harm. */
+  private static final int BY_PAGE_FROM_CHUNKS = 8;
+
   /** A start grows a little before it is logged. */
   private static final int MAX_START_BYTES = Session.MAX_MARK_BYTES - (1 << 20);
 
   private final Config config;
   private final LongPredicate routed;
   private final LongPredicate exists;
+  private final LongPredicate tellsPages;
   private final Map<TableName, Audit> audits = new HashMap<>();
   private final Map<TableName, List<Object>> suspicions = new HashMap<>();
 
@@ -56,9 +60,10 @@ final class MarkChooser {
 
   /**
    * {@code routed} tells whether a relation's rows reach the journal, and {@code exists} whether
-   * the source lists it.
+   * the source lists it. {@code tellsPages} is as in {@link Session}.
    */
-  MarkChooser(Config config, LongPredicate routed, LongPredicate exists) {
+  MarkChooser(Config config, LongPredicate routed, LongPredicate exists, LongPredicate tellsPages) {
+    this.tellsPages = tellsPages;
     this.exists = exists;
     this.routed = routed;
     this.config = config;
@@ -147,7 +152,10 @@ final class MarkChooser {
     }
     RowHashes hashes =
         dealing == null ? table.record().hashesFor(shape, settings) : dealing.hashes(shape);
-    Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
+    boolean byPage = goesByPage(table.listing(), shape, chunkColumns);
+    Capture capture =
+        new Capture(
+            shape, table.placement(), settings, byPage ? List.of() : chunkColumns, hashes, byPage);
     // A table that moves first gets its new lanes, so that its events go on.
     if (settings.ignoresDrops()
         && capture.sinkKey().isEmpty()
@@ -178,6 +186,17 @@ final class MarkChooser {
     }
     audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
     return new Decision(table.placement(), start, restMillis(table), isParked);
+  }
+
+  /**
+   * A scan of a keyless table holds one snapshot throughout, and an index may turn out to need a
+   * scan. So pages are preferred to any index that the config has not chosen.
+   */
+  private boolean goesByPage(Listing table, Shape shape, List<Integer> chunkColumns) {
+    return shape.key().isEmpty()
+        && (chunkColumns.isEmpty() || config.table(table.name()).chunkColumn().isEmpty())
+        && table.bytes() >= BY_PAGE_FROM_CHUNKS * config.copy().chunkBytes()
+        && tellsPages.test(shape.relation());
   }
 
   /** An id of a former history has no route, and says nothing by its absence. */

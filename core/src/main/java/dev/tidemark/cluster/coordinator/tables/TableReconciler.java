@@ -89,7 +89,11 @@ public final class TableReconciler implements AutoCloseable {
     witness = new CatalogWitness(session, catalog);
     cooldowns = new Cooldowns(progress);
     markChooser =
-        new MarkChooser(config, placements::isRouted, relation -> existing.containsKey(relation));
+        new MarkChooser(
+            config,
+            placements::isRouted,
+            relation -> existing.containsKey(relation),
+            session::tellsPages);
     fingerprintScanner = new FingerprintScanner(session);
     starts = new StartMarkGuard(session, placements::isFirst);
     this.shards = shards;

@@ -79,7 +79,7 @@ class FormerKeysTest {
         RequiredAction.of(listing, lanes, CONFIG.settings(capture.name(), List.of(), lanes));
     PendingTable table =
         new PendingTable(listing, TableRecord.of(capture.placement(), false), lanes, need);
-    MarkChooser chooser = new MarkChooser(CONFIG, _ -> true, _ -> true);
+    MarkChooser chooser = new MarkChooser(CONFIG, _ -> true, _ -> true, _ -> false);
     Description description = new Description.Usable(capture.shape());
 
     // A difference counts at the second look.

@@ -25,6 +25,7 @@ final class LogDecoder implements AutoCloseable {
   private final UnsentRows unsent;
   private final UndecodedCommits undecoded;
   private long deliveredPos;
+  private long recordPos;
   private long txid;
   private long beginPos;
   private long commitPos;
@@ -95,6 +96,11 @@ final class LogDecoder implements AutoCloseable {
     }
   }
 
+  /** The next message is of the record at this position of the log. */
+  void nextIsAt(long pos) {
+    recordPos = pos;
+  }
+
   /** Reads one message. */
   void decode(LogListener listener) {
     int type = wire.readByte();
@@ -114,7 +120,10 @@ final class LogDecoder implements AutoCloseable {
       }
       case 'C' -> commit(listener);
       case 'R' -> rows.readRelation();
-      case 'I', 'U', 'D' -> rows.readChange(type, transaction);
+      case 'I', 'U', 'D' -> {
+        transaction.addAddress(recordPos);
+        rows.readChange(type, transaction);
+      }
       case 'M' -> {
         messages.read(wire, txid, beginPos, transaction);
         unsent.tell(transaction, false);

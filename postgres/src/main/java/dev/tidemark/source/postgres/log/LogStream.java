@@ -221,7 +221,8 @@ final class LogStream implements AutoCloseable {
 
   private void receive(LogListener listener) {
     if (wire.readByte() == 'w') {
-      wire.skip(2 * Long.BYTES);
+      decoder.nextIsAt(wire.readLong());
+      wire.skip(Long.BYTES);
       long sentMicros = wire.readLong() + LogDecoder.EPOCH_MICROS;
       pause.sent(sentMicros, decoder.commitMicros());
       shutdownWatch.sent(sentMicros, decoder.commitMicros());

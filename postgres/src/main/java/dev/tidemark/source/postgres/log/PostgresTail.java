@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
@@ -60,6 +61,7 @@ public final class PostgresTail implements LogTail {
   private final LogGates gates;
   private final RightsWatch rights;
   private final LogStream.Decoders decoders;
+  private final ChangedPages changedPages;
   private final UnsentRows unsent = new UnsentRows();
   private final UndecodedCommits undecoded;
   private final LastingErrors lastingErrors;
@@ -114,6 +116,7 @@ public final class PostgresTail implements LogTail {
 
     beside = connector.openRightsWatch();
     reconnect = () -> connector.reopenReplication(beside, owner);
+    changedPages = new ChangedPages(beside, names);
     rights = new RightsWatch(beside, names, gates);
     Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
     Messages messages =
@@ -237,6 +240,16 @@ public final class PostgresTail implements LogTail {
         }
       }
     }
+  }
+
+  @Override
+  public boolean hasToldPages() {
+    return changedPages.canBeFound();
+  }
+
+  @Override
+  public List<Pages> pages(List<Long> addresses) {
+    return changedPages.at(addresses);
   }
 
   @Override

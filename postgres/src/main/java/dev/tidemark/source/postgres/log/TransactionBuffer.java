@@ -36,6 +36,7 @@ final class TransactionBuffer implements AutoCloseable {
   private static final int WITHHOLDING = 6;
   private static final int MISSED = 7;
   private static final int REGRANT = 8;
+  private static final int ADDRESS = 9;
 
   private final SourceOptions options;
   private final Relations relations;
@@ -74,6 +75,9 @@ final class TransactionBuffer implements AutoCloseable {
 
   private boolean begun;
 
+  /** Of the change that is delivered next. */
+  private long address;
+
   private record PieceOf(TableName table, Blob blob) {}
 
   private record Refusal(TableName name, String reason) {}
@@ -84,6 +88,11 @@ final class TransactionBuffer implements AutoCloseable {
     this.gates = gates;
     this.options = options;
     events = new HeldEvents(options.spillDirectory());
+  }
+
+  /** Where the log has the change that follows. */
+  void addAddress(long pos) {
+    events.add(ADDRESS, pos, 0, null, null);
   }
 
   void addChange(int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
@@ -270,10 +279,11 @@ final class TransactionBuffer implements AutoCloseable {
       @Nullable Slice first,
       @Nullable Slice second) {
     switch (kind) {
+      case ADDRESS -> address = relation;
       case CHANGE -> {
         LogGates.Refusal refused = ungranted.isEmpty() ? null : ungranted.get(relation);
         if (refused == null) {
-          listener.change(relation, layout, first, second);
+          listener.change(relation, layout, first, second, address);
         } else {
           // It takes the change's place, as every relay must count the same entries.
           listener.altered(

@@ -192,6 +192,24 @@ public final class PostgresSnapshot implements Snapshot {
     }
   }
 
+  @Override
+  public void readPages(long from, long to, Consumer<Slice> images) {
+    preferIndexes(true);
+    copier.copy(planned(select() + onPages(from, to)), name, attributes.size(), images);
+  }
+
+  @Override
+  public long countRows(long fromPage, long toPage) {
+    preferIndexes(true);
+    String query = "SELECT count(*) FROM ONLY " + Names.quote(name) + onPages(fromPage, toPage);
+    return Long.parseLong(bounds(query, List.of(0)).getFirst().getFirst());
+  }
+
+  private static String onPages(long from, long to) {
+    return " WHERE ctid >= '(%d,0)'".formatted(from)
+        + (to == Long.MAX_VALUE ? "" : " AND ctid < '(%d,0)'".formatted(to));
+  }
+
   private void noteLoss() {
     if (!shared.equals(UNSHARED)) {
       snapshots.renewals().lost(shape);

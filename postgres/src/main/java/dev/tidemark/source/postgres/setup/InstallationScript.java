@@ -72,6 +72,7 @@ final class InstallationScript {
           "upgrade.sql",
           "event_triggers.sql",
           "standbys.sql",
+          "pages.sql",
           "grants.sql");
 
   /** The application's DDL may queue behind this transaction, so it waits for no lock for long. */
