@@ -28,6 +28,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The source will soon discard log that {{ $labels.pipeline }} has not read."
+      - alert: TidemarkLogKeptTooBriefly
+        expr: min by (pipeline) (tidemark_log_headroom_seconds) < 3600
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A stop or an open transaction of {{ $value | humanizeDuration }} would cost {{ $labels.pipeline }} its log."
       - alert: TidemarkHalted
         expr: max by (pipeline) (tidemark_halted) == 1
         for: 1m

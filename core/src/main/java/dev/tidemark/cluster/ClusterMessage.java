@@ -56,7 +56,7 @@ public sealed interface ClusterMessage {
       List<String> dismissed,
       @Nullable String prober,
       boolean prepared,
-      @Nullable Long headroomBytes,
+      @Nullable Headroom headroom,
       @Nullable String failover,
       @Nullable String error)
       implements ClusterMessage {}

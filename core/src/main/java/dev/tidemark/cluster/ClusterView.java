@@ -5,7 +5,6 @@ import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes those that are alive, by id
  * @param assignment empty while no coordinator speaks
- * @param headroomBytes how much more log the source will keep; empty if unlimited or unknown
+ * @param headroom empty if the source's log has no limit, or that is unknown
  * @param failover what a failover of the source would do to the events; empty with no standby
  * @param error why the coordinator cannot do its work, if it cannot
  */
 public record ClusterView(
     List<Member> nodes,
     Optional<Assignment> assignment,
-    OptionalLong headroomBytes,
+    Optional<Headroom> headroom,
     Optional<String> failover,
     Optional<String> error) {
   /**
@@ -57,10 +56,7 @@ public record ClusterView(
     return new ClusterView(
         List.copyOf(nodes),
         assignment,
-        clusterState
-            .map(ClusterState::headroomBytes)
-            .map(OptionalLong::of)
-            .orElse(OptionalLong.empty()),
+        clusterState.map(ClusterState::headroom),
         clusterState.map(ClusterState::failover),
         clusterState.map(ClusterState::error));
   }

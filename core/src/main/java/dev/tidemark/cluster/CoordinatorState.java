@@ -24,7 +24,7 @@ public final class CoordinatorState {
 
   private volatile Map<String, Long> readBytesPerSecond = Map.of();
   private volatile long tablesStepMillis = Long.MAX_VALUE;
-  private volatile @Nullable Long headroomBytes;
+  private volatile @Nullable Headroom headroom;
   private volatile @Nullable String failover;
 
   public CoordinatorState(boolean prepared) {
@@ -140,11 +140,11 @@ public final class CoordinatorState {
     this.failover = failover;
   }
 
-  public @Nullable Long headroomBytes() {
-    return headroomBytes;
+  public @Nullable Headroom headroom() {
+    return headroom;
   }
 
-  public void setHeadroomBytes(@Nullable Long headroomBytes) {
-    this.headroomBytes = headroomBytes;
+  public void setHeadroom(@Nullable Headroom headroom) {
+    this.headroom = headroom;
   }
 }

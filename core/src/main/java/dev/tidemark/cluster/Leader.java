@@ -81,7 +81,7 @@ final class Leader {
     livenessTracker.setBusy(old.holders());
     pendingDisconnects.mayConnect(old.relay());
     clusterState.dismissed().forEach(node -> pendingDisconnects.add(node, nowMillis));
-    coordinatorState.setHeadroomBytes(clusterState.headroomBytes());
+    coordinatorState.setHeadroom(clusterState.headroom());
   }
 
   void setShards(int shards) {
@@ -164,7 +164,7 @@ final class Leader {
             pendingDisconnects.nodes(),
             prober,
             announcedReady,
-            coordinatorState.headroomBytes(),
+            coordinatorState.headroom(),
             coordinatorState.failover(),
             coordinatorState.error()));
     if (heir != null) {

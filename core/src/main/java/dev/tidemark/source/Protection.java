@@ -15,6 +15,14 @@ public interface Protection {
    */
   OptionalLong headroomBytes();
 
+  /** The oldest open transaction that has written, for which the source keeps its log. */
+  default Optional<OpenWrite> oldestWrite() {
+    return Optional.empty();
+  }
+
+  /** {@code description} lets an operator find it, and has none of its statements. */
+  record OpenWrite(long txid, String description) {}
+
   /** A recent answer, without waiting for a standby. Empty if there is none to fail over to. */
   default Optional<FailoverReadiness> failoverReadiness() {
     return Optional.empty();

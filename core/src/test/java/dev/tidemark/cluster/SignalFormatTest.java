@@ -78,14 +78,14 @@ class SignalFormatTest {
             List.of("c"),
             "b",
             true,
-            8L,
+            new Headroom(8, 9L, "x"),
             null,
             null),
         """
         {"message":"Decree","term":1,"number":2,"assignment":{"coordinator":"a","relay":"b",
          "mergers":["a","b"],"readers":{"b":3},"readBytesPerSecond":100},"deputies":["b"],
          "heir":null,"nodes":2,"draining":{"a":1},"dismissed":["c"],"prober":"b","prepared":true,
-         "fittest":"FIT","headroomBytes":8,"error":null}\
+         "fittest":"FIT","headroom":{"bytes":8,"millis":9,"heldBy":"x"},"error":null}\
         """);
   }
 

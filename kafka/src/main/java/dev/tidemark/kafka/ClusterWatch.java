@@ -181,7 +181,7 @@ public final class ClusterWatch implements AutoCloseable {
     return new ClusterView(
         view.nodes(),
         view.assignment(),
-        view.headroomBytes(),
+        view.headroom(),
         view.failover(),
         view.error().or(() -> Optional.of(warning)));
   }

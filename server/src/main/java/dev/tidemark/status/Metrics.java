@@ -49,6 +49,10 @@ final class Metrics {
       family("log_headroom_bytes", "How much more log the source will keep.")
           .sample(status.headroomBytes());
     }
+    if (status.headroomMillis() != null) {
+      family("log_headroom_seconds", "How long the log headroom lasts at the log's recent rate.")
+          .sample(status.headroomMillis() / 1000);
+    }
     family("last_gap_position", "Where the latest lost stretch of the log ends; 0 if none.")
         .sample(
             status.tables().stream()

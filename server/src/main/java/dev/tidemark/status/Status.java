@@ -13,6 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param lagMillis the age of the latest commit that the slowest shard has merged; null until every
  *     shard has merged one
  * @param headroomBytes how much more log the source will keep; null if unlimited or unknown
+ * @param headroomMillis how long that lasts at the log's recent rate; null if unknown
  * @param failover what a failover of the source would do to the events; null with no standby
  * @param changes a running count of the source changes that have been merged
  * @param epoch the highest that a shard has reported
@@ -25,6 +26,7 @@ public record Status(
     long timeMillis,
     @Nullable Long lagMillis,
     @Nullable Long headroomBytes,
+    @Nullable Long headroomMillis,
     @Nullable String failover,
     long changes,
     int epoch,

@@ -1,6 +1,7 @@
 package dev.tidemark.status;
 
 import dev.tidemark.cluster.ClusterView;
+import dev.tidemark.cluster.Headroom;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.model.chunk.CopyMap;
 import dev.tidemark.model.progress.Ask;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins the catalog, the shards' progress and the cluster's view into a {@link Status}. */
 final class StatusBuilder {
-  /** About half a minute of log at 60,000 writes a second. */
-  static final long LOW_HEADROOM_BYTES = 512L << 20;
 
   private static final long PROMISED_LAG_MILLIS = 5_000;
 
@@ -77,7 +76,8 @@ final class StatusBuilder {
         name,
         nowMillis,
         lagMillis,
-        cluster.headroomBytes().isPresent() ? cluster.headroomBytes().getAsLong() : null,
+        cluster.headroom().map(Headroom::bytes).orElse(null),
+        cluster.headroom().map(Headroom::millis).orElse(null),
         cluster.failover().orElse(null),
         shards.stream().flatMap(Optional::stream).mapToLong(ShardProgress::changes).sum(),
         shards.stream().flatMap(Optional::stream).mapToInt(ShardProgress::epoch).max().orElse(0),
@@ -102,16 +102,14 @@ final class StatusBuilder {
       warnings.add("the nodes have no coordinator");
     }
     cluster.error().ifPresent(warnings::add);
-    if (lagMillis != null && lagMillis > PROMISED_LAG_MILLIS) {
+    boolean lags = lagMillis != null && lagMillis > PROMISED_LAG_MILLIS;
+    if (lagMillis != null && lags) {
       warnings.add("the output is " + Units.time(lagMillis) + " behind the source");
     }
-    long headroomBytes = cluster.headroomBytes().orElse(Long.MAX_VALUE);
-    if (headroomBytes < LOW_HEADROOM_BYTES) {
-      warnings.add(
-          "the source will keep only "
-              + Units.bytes(headroomBytes)
-              + " more of its log; beyond that, every table needs a repair");
-    }
+    cluster
+        .headroom()
+        .flatMap(headroom -> HeadroomWarning.of(headroom, lags))
+        .ifPresent(warnings::add);
     cluster.nodes().stream()
         .map(ClusterView.Member::warning)
         .filter(Objects::nonNull)

@@ -82,7 +82,11 @@ public final class StatusText {
       parts.add(Units.count(rates.changesPerSecond()) + " changes/s");
     }
     if (status.headroomBytes() != null) {
-      parts.add("log headroom " + Units.bytes(status.headroomBytes()));
+      Long millis = status.headroomMillis();
+      parts.add(
+          "log headroom "
+              + Units.bytes(status.headroomBytes())
+              + (millis == null ? "" : " or " + Units.time(millis)));
     }
     return status.name() + ": " + String.join(", ", parts);
   }

@@ -32,6 +32,9 @@ public final class Units {
       return seconds + " s";
     }
     long minutes = seconds / 60;
+    if (minutes >= 7 * 24 * 60) {
+      return count(minutes / (24 * 60), "day");
+    }
     return minutes < 120 ? minutes + " min" : minutes / 60 + " h " + minutes % 60 + " min";
   }
 

@@ -10,10 +10,15 @@ import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.Stopwatch;
+import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource;
 import dev.tidemark.testing.TopicAccess;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
@@ -130,6 +135,31 @@ class LogExpiryIT {
       topics.refuseWrites(Rig.NAME + "._journal", false);
       assertThat(rig.assertExact().gaps()).isZero();
       rig.source().lengthenLog();
+      rig.watch().await("the warning ends", () -> !warnsOfHeadroom(rig));
+    }
+  }
+
+  @Test
+  void statusNamesATransactionThatWillCostTheLogWithinTheHour() throws SQLException {
+    try (Rig rig =
+        Rig.on(TestSource.Kind.POSTGRES)
+            .tables(Tidewater.tables(2, 100))
+            .nodes(1)
+            .postgresSettings("max_slot_wal_keep_size = 1GB")
+            .build()) {
+      rig.startNodes();
+      rig.assertExact();
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      try (Connection other = server.connect("template1");
+          Statement statement = other.createStatement()) {
+        statement.execute("BEGIN; CREATE TEMP TABLE forgotten (id int)");
+        server.execute("SELECT pg_logical_emit_message(true, 'other', repeat('x', 100000000))");
+
+        rig.watch().await("status warns", () -> warnsOfHeadroom(rig));
+        assertThat(rig.run("status").out())
+            .containsPattern(
+                "which is about .* kept for transaction [0-9]+ of process [0-9]+ .*database template1");
+      }
       rig.watch().await("the warning ends", () -> !warnsOfHeadroom(rig));
     }
   }

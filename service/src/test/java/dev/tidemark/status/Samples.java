@@ -4,6 +4,7 @@ import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.cluster.Effort;
+import dev.tidemark.cluster.Headroom;
 import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.ReadRate;
 import dev.tidemark.model.progress.LaneProgress;
@@ -15,7 +16,6 @@ import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Progress and views for this package's tests. */
 final class Samples {
@@ -92,7 +92,7 @@ final class Samples {
         List.of(
             new ClusterView.Member("a", "host", 7, List.of("coordinator", "merger"), node, null)),
         Optional.of(new Assignment("a", "a", List.of("a", "dead"), Map.of("a", 4), 0, Map.of())),
-        OptionalLong.of(headroomBytes),
+        Optional.of(new Headroom(headroomBytes, null, null)),
         Optional.empty(),
         Optional.empty());
   }

@@ -27,6 +27,7 @@ public final class Heartbeats {
   private final IdleDetector activity;
   private final RollCaller rollCaller;
   private final LongSupplier nanoClock;
+  private final HeadroomGauge gauge = new HeadroomGauge();
   private long since;
   private long nextIdleMillis = Long.MIN_VALUE;
   private long nextHeadroomMillis = Long.MIN_VALUE;
@@ -67,7 +68,11 @@ public final class Heartbeats {
       session.protection().tidy(startNanos);
       coordinatorState.setPlaces(session.protection().places());
       OptionalLong headroom = session.protection().headroomBytes();
-      coordinatorState.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
+      coordinatorState.setHeadroom(
+          headroom.isEmpty()
+              ? null
+              : gauge.read(
+                  nowMillis, since, headroom.getAsLong(), session.protection().oldestWrite()));
       coordinatorState.setFailover(
           session.protection().failoverReadiness().map(FailoverReadiness::sentence).orElse(null));
     }

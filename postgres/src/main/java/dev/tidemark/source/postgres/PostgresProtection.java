@@ -49,6 +49,25 @@ final class PostgresProtection implements Protection {
     return slot.headroomBytes();
   }
 
+  /**
+   * The slot keeps the log for the transactions of every database. Any role may see these columns.
+   */
+  @Override
+  public Optional<OpenWrite> oldestWrite() {
+    String sql =
+        """
+        SELECT id::text::bigint, format('transaction %s of %s', id, owner) FROM (
+          SELECT backend_xid, format('process %s (role %s, database %s)', pid,
+                                     coalesce(quote_ident(usename), 'none'), coalesce(quote_ident(datname), 'none'))
+          FROM pg_stat_activity WHERE backend_xid IS NOT NULL
+          UNION ALL
+          SELECT transaction, format('database %I, prepared as %L', database, gid) FROM pg_prepared_xacts
+        ) open (id, owner) ORDER BY age(id) DESC LIMIT 1
+        """;
+    return database.query(sql, row -> new OpenWrite(row.getLong(1), row.getString(2))).stream()
+        .findFirst();
+  }
+
   @Override
   public Optional<FailoverReadiness> failoverReadiness() {
     return failover.latest(database);

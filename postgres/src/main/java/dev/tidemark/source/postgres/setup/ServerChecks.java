@@ -165,15 +165,25 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     }
   }
 
+  String proposedLogCap() {
+    return LogCap.measure(database).proposal();
+  }
+
   private void risks(List<Problem> problems) {
     if (setting("max_slot_wal_keep_size").equals("-1")) {
       problems.add(
           risk(
                   "uncapped_slot",
                   "max_slot_wal_keep_size has no limit, so a stopped Tidemark could fill the disk",
-                  "run ALTER SYSTEM SET max_slot_wal_keep_size = '50GB' (or what the disk can spare)"
+                  "run ALTER SYSTEM SET max_slot_wal_keep_size = '"
+                      + proposedLogCap()
+                      + "' (or what the disk can spare)"
                       + " and SELECT pg_reload_conf(), or set it in a managed service's console")
               .fixedByScript());
+    } else {
+      long capBytes =
+          database.number("SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size'))");
+      LogCap.measure(database).noteIfTooSmall(capBytes).ifPresent(problems::add);
     }
     if (database.isPooled()) {
       problems.add(

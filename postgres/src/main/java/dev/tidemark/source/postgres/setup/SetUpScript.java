@@ -79,7 +79,9 @@ public final class SetUpScript {
     }
     if (uncapped) {
       add(
-          "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; -- choose what the disk can spare",
+          "ALTER SYSTEM SET max_slot_wal_keep_size = '"
+              + server.proposedLogCap()
+              + "'; -- choose what the disk can spare",
           "ALTER SYSTEM RESET max_slot_wal_keep_size;");
       add("SELECT pg_reload_conf();", "SELECT pg_reload_conf();");
     }
