@@ -130,9 +130,10 @@ final class Migrations {
     }
 
     private void rewrite(Consumer<List<String>> edit) {
-      table.logged.replaceAll((_, image) -> {
+      table.logged.replaceAll((row, image) -> {
         List<String> values = new ArrayList<>(Image.values(image, table.fields.size()));
         edit.accept(values);
+        database.pages.keepInPlace(row, image, Image.of(values));
         return Image.of(values);
       });
       table.visible.putAll(table.logged);

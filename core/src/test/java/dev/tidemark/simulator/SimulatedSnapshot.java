@@ -101,7 +101,7 @@ final class SimulatedSnapshot implements Snapshot {
   private List<Slice> onPages(long from, long to) {
     return rowsById.entrySet().stream()
         .filter(row -> {
-          long page = StoredPages.numberOf(row.getKey(), row.getValue(), file);
+          long page = connection.database.pages.numberOf(row.getKey(), row.getValue(), file);
           return from <= page && page < to;
         })
         .map(Map.Entry::getValue)

@@ -1,4 +1,6 @@
 package dev.tidemark.simulator;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Page;
@@ -27,11 +29,20 @@ final class StoredPages {
   /** The relations that the coordinator has been about to start by page. */
   final Set<Long> askedFor = new HashSet<>();
 
+  private final Map<Map.Entry<Long, Slice>, Long> seeds = new HashMap<>();
   private final List<Pages> changes = new ArrayList<>();
 
-  static long numberOf(long row, Slice image, long file) {
-    return Math.floorMod(
-        (new RowHasher(List.of()).hash(image) / 7 + row * 7919) * (2 * file + 1) / 3, PAGES);
+  long numberOf(long row, Slice image, long file) {
+    return Math.floorMod(seedOf(row, image) * (2 * file + 1) / 3, PAGES);
+  }
+
+  /** DDL has given the row another image, and left it where it was. */
+  void keepInPlace(long row, Slice before, Slice after) {
+    seeds.put(Map.entry(row, after), seedOf(row, before));
+  }
+
+  private long seedOf(long row, Slice image) {
+    return seeds.getOrDefault(Map.entry(row, image), new RowHasher(List.of()).hash(image) / 7 + row * 7919);
   }
 
   /** Returns the change's address. */
@@ -44,7 +55,7 @@ final class StoredPages {
     return changes.get((int) address - 1);
   }
 
-  private static Page pageOf(Relation table, long row, Slice image) {
+  private Page pageOf(Relation table, long row, Slice image) {
     return image == null ? Page.UNKNOWN : new Page(table.file, numberOf(row, image, table.file));
   }
 }

@@ -114,7 +114,7 @@ public record Capture(
         Collections.disjoint(bounds, lost)
             ? bounds.stream().map(next::placeOf).toList()
             : List.of();
-    return Optional.of(new Capture(next, placement, settings, places, kept));
+    return Optional.of(new Capture(next, placement, settings, places, kept, byPage));
   }
 
   /**
