@@ -1,14 +1,14 @@
 package dev.tidemark.simulator;
-import java.util.HashMap;
-import java.util.Map;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Page;
 import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.model.row.RowHasher;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -42,7 +42,8 @@ final class StoredPages {
   }
 
   private long seedOf(long row, Slice image) {
-    return seeds.getOrDefault(Map.entry(row, image), new RowHasher(List.of()).hash(image) / 7 + row * 7919);
+    return seeds.getOrDefault(
+        Map.entry(row, image), new RowHasher(List.of()).hash(image) / 7 + row * 7919);
   }
 
   /** Returns the change's address. */

@@ -266,8 +266,9 @@ final class LaneCopy implements CopyView, AutoCloseable {
     pastBarrier |= heartbeat.token().seesAllBelow(barrier);
   }
 
+  /** Another lane's first copy may have this generation, and a repair takes no ranges. */
   void cut(List<List<String>> bounds) {
-    if (regions == null) {
+    if (regions == null && mode == Mode.FRESH) {
       bounds.forEach(bound -> regionPoints.put(axis.at(bound), bound));
       regions = bounds;
       uncovered = null;
