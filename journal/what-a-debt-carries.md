@@ -23,6 +23,7 @@ A debt is made from a lane's last report. In eight of the nine seeds it took tha
 3. **Only `resnapshot --fresh` opens a closed name.** No move, lost history or lost record turns its rows into a debt.
 4. **A debt knows its table.** `new-epoch` gives it the id that the table has now, and its reports carry that as `owed_relation`. So the coordinator tells a later rename from a drop as it does for any lane.
 5. **Under `"ignore"`, a rename or a move to another topic deletes no row unasked,** whether or not the log showed it. The lane stops as it does at a change of columns, and a drop meanwhile leaves its rows.
+   A namesake that joins the same topic does not end that wait.
 
 The retire mark has one `Cause` in place of three flags, and `RetirePlan.of` chooses from that and the lane's facts. A mark of 0.7.0 gets its cause as it is read.
 
@@ -40,3 +41,14 @@ The retire mark has one `Cause` in place of three flags, and `RetirePlan.of` cho
 - After a restart of the source that no relay has followed, ids prove nothing. A table that was renamed in that halt counts as gone, and `new-epoch` lists it so before it acts.
 - Rows that an operator has let go, by `resnapshot` or `new-epoch`, are in no topic if their table is dropped before it is live again. So are those of a partition that leaves and joins the same topic.
 - An operator may give `--emptied` unasked. If that mark is lost with its shard, nothing records it.
+
+## What the next sweeps found
+
+The oracles now excuse no rename across a lost history unless the source has restarted, and demand an operator's mark before the deletes of rule 5.
+
+| seed | cause |
+|---|---|
+| 31386 | A plain table took the name of a renamed partition that had a debt, and the move passed for a drop. `MovePlanner` now asks the debt for its table too. |
+| 7611 | A partition was truncated, detached and attached elsewhere. The label that the detach had noted passed for deletes that had begun, so the move did not wait. |
+| 24241 | A renamed partition waited, and its namesake's move within the topic deleted its rows. |
+| 85158 | The oracle's. After a truncate event, a fresh copy deletes the keys that the topic still shows, for sinks that skip or miss that event. The oracle allowed such deletes only after `--emptied`. It now allows one for each keyed row that a truncate took, and none for a keyless row. |

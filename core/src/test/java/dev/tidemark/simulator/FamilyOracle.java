@@ -85,6 +85,9 @@ final class FamilyOracle implements Judge {
   /** The placements that an operator has had read again. */
   private final Set<Placement.Id> approved = new HashSet<>();
 
+  /** The placements that have waited for an operator. */
+  private final Set<Placement.Id> stopped = new HashSet<>();
+
   /** By relation, the last record that has emptied one of its lanes. */
   private final Map<Long, Oracle.Sent> emptyings = new TreeMap<>();
 
@@ -162,7 +165,9 @@ final class FamilyOracle implements Judge {
           !setup.ignoresDrops()
               || hasLost
               || !recopied.contains(placement.id())
-              || approved.contains(placement.id()),
+              || approved.contains(placement.id())
+              || (rejoined.contains(placement.id())
+                  && (!stopped.contains(placement.id()) || hasBeenDropped(sent))),
           "a rename or a move deletes rows unasked: %s",
           sent);
     }
@@ -206,6 +211,11 @@ final class FamilyOracle implements Judge {
         "the delete takes away a row of %s: %s",
         was,
         sent);
+  }
+
+  private boolean hasBeenDropped(Oracle.Sent sent) {
+    long relation = captures.apply(sent).shape().relation();
+    return database.relations.stream().noneMatch(table -> table.id == relation);
   }
 
   private void checkLabel(Run run, Oracle.Sent sent, Oracle.Sent previous) {
@@ -297,6 +307,9 @@ final class FamilyOracle implements Judge {
           lane.state() != TableState.FAILED || lane.retry() || mayStop(lane),
           "failed: %s",
           lane.error());
+      if (ResnapshotCommand.awaitsApproval(lane)) {
+        stopped.add(lane.placement().id());
+      }
       if (lane.freshSeq() > 0 || lane.state() == TableState.RETIRED) {
         dropEmptiedRows(lane.placement(), lane.lane(), lane.firstSeq() - 1);
       }

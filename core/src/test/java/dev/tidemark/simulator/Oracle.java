@@ -45,7 +45,7 @@ final class Oracle implements Judge {
     final List<Sent> records = new ArrayList<>();
     final Map<Slice, Long> counts = new TreeMap<>();
 
-    /** The keyed rows that an operator has taken out of the sink, whose deletes find nothing. */
+    /** The keyed rows that an operator or a truncate has taken, whose deletes find nothing. */
     final Map<Slice, Long> emptied = new TreeMap<>();
 
     long seq;
@@ -115,8 +115,12 @@ final class Oracle implements Judge {
           .orElse(image);
     }
 
-    void apply(Sent sent) {
+    void apply(Sent sent, EmptiedSinks sinks) {
       OutputRow row = sent.row();
+      if (row.op() == Op.TRUNCATE && !counts.isEmpty() && sinks.isKeyed.test(records.getLast())) {
+        // A fresh copy still deletes these keys, for a sink that has skipped or missed the event.
+        counts.forEach((image, count) -> add(emptied, image, count));
+      }
       records.add(sent);
       seq = row.seq();
       pos = row.pos();
@@ -320,7 +324,7 @@ final class Oracle implements Judge {
     if (lost) {
       excuses.stops.mended(sent.id().table(), shard, row.seq() - 1);
     }
-    mirror.apply(sent);
+    mirror.apply(sent, emptiedSinks);
     if (sent.ending() == RecordFlags.EXACT) {
       // Only a change names its commit. A row of a copy may be of any history since the last
       // report before it was parked.
@@ -638,7 +642,7 @@ final class Oracle implements Judge {
     while (next(id) != null && next(id).row().seq() <= throughSeq) {
       counted.get(id).reach(next(id).row().seq() - 1, emptiedSinks);
       alterations(id).applyTo(counted.get(id), next(id).row().seq(), next(id).row().pos());
-      counted.get(id).apply(next(id));
+      counted.get(id).apply(next(id), emptiedSinks);
     }
   }
 

@@ -59,7 +59,8 @@ final class LaneRetirer {
         output.owesARecopy(),
         output.hasUntouchedRows()
             && output.capture().settings().stopOnSchemaChange()
-            && !lane.work().approved());
+            && !lane.work().approved(),
+        lane.work().awaitsOperator());
   }
 
   private static boolean heeds(LaneState lane, Mark.Retire retire) {

@@ -124,6 +124,15 @@ class ClosedNamesTest {
   }
 
   @Test
+  void aRenameWaitsOnThoughANamesakeJoinsTheSameTopic() {
+    shard.goLiveWithARow(STOPPING);
+    retire(true);
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.REJOIN));
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+  }
+
+  @Test
   void aTableWithNoRowsMovesUnasked() {
     shard.mark(shard.startOf(STOPPING));
     shard.cover();
