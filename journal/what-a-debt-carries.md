@@ -52,3 +52,4 @@ The oracles now excuse no rename across a lost history unless the source has res
 | 7611 | A partition was truncated, detached and attached elsewhere. The label that the detach had noted passed for deletes that had begun, so the move did not wait. |
 | 24241 | A renamed partition waited, and its namesake's move within the topic deleted its rows. |
 | 85158 | The oracle's. After a truncate event, a fresh copy deletes the keys that the topic still shows, for sinks that skip or miss that event. The oracle allowed such deletes only after `--emptied`. It now allows one for each keyed row that a truncate took, and none for a keyless row. |
+| 92501 | **Rows stayed in a sink.** A truncate event was parked and then given up, and the doubt that had called for it was forgotten. It now counts as a debt that was paid by parked records, and a parked lane's report keeps the doubt. |

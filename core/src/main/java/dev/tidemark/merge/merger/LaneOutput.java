@@ -61,7 +61,8 @@ final class LaneOutput {
   }
 
   /**
-   * The last debt whose deletes have been emitted, from {@code firstSeq} on. They may be parked.
+   * The last debt whose deletes or truncate event have been emitted, from {@code firstSeq} on. They
+   * may be parked.
    */
   record Paid(long firstSeq, Abandoned records) {}
 
@@ -421,6 +422,10 @@ final class LaneOutput {
       return true;
     }
     if (hasTruncate() || count instanceof Count.Unreadable) {
+      if (!hasTruncate()) {
+        // If the event is parked and given up, no deletes can stand in for it.
+        paid = new Paid(emitter.save().firstSeq(), new Abandoned(ownSeq, null, true, 0));
+      }
       jump();
       truncate(why);
       return true;

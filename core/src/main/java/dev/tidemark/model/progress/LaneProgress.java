@@ -273,7 +273,7 @@ public record LaneProgress(
         // Its deletes may be among the parked records, which a new epoch drops.
         disowned || (before != null && before.owesOldKeys()),
         new Parked(bytes, state, awaitsStart()),
-        doubted,
+        doubted || (before != null && before.doubted),
         intake,
         before == null ? null : before.deliveredSeq,
         ownSeq,

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.merge.delivery.GivenUpLanes;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Samples;
 import dev.tidemark.recovery.Bases;
@@ -55,6 +57,41 @@ class GivenUpDeletesTest {
 
     assertThat(shard.merger.copies().getFirst().abandoned())
         .contains(new Abandoned(1, Abandoned.UNREPORTED, false, 0));
+  }
+
+  @Test
+  void aTruncateEventThatWasParkedIsStillOwed(@TempDir Path spills) {
+    Capture plain = Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM);
+    Settings truncating =
+        new Settings(
+            Format.DEBEZIUM,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            "p",
+            false,
+            false,
+            true,
+            false);
+    Capture table = new Capture(plain.shape(), plain.placement(), truncating, List.of());
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(table);
+    shard.mark(new Mark.Resnapshot(table.placement()));
+    shard.mark(shard.startOf(table));
+    shard.mark(new Mark.OutputLost(table.placement(), shard.lane().generation()));
+    LaneProgress delivered = shard.lane();
+    shard.mark(shard.startOf(table));
+    assertThat(shard.records).contains("truncate 2");
+    LaneProgress parked = shard.lane().parkedSince(delivered, shard.pos - 1, 1, "refused");
+
+    shard.mark(Bases.freshCopy(table.placement(), shard.pos, List.of(parked), 5000, false));
+
+    assertThat(List.of(parked.doubted(), shard.lane().doubted()))
+        .as("doubted at a lost history, and at a fresh copy")
+        .containsOnly(true);
   }
 
   private static ShardProgress reportAfter(ShardProgress last, ScriptedMerger shard) {
