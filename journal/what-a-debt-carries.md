@@ -53,3 +53,7 @@ The oracles now excuse no rename across a lost history unless the source has res
 | 24241 | A renamed partition waited, and its namesake's move within the topic deleted its rows. |
 | 85158 | The oracle's. After a truncate event, a fresh copy deletes the keys that the topic still shows, for sinks that skip or miss that event. The oracle allowed such deletes only after `--emptied`. It now allows one for each keyed row that a truncate took, and none for a keyless row. |
 | 92501 | **Rows stayed in a sink.** A truncate event was parked and then given up, and the doubt that had called for it was forgotten. It now counts as a debt that was paid by parked records, and a parked lane's report keeps the doubt. |
+| 57116 | **A table never healed** under `on_schema_change = "stop"`. One lane had paid its debt while the other had new rows, and each start compared the table with the debt's shape. That shape no longer counts. |
+| 2306 | Our own needless stop. Rule 2 doubted keyed lanes too, whose deletes are harmless. |
+
+Only the seeds with a `debezium` table were swept, over several commits, as the machine was overloaded. The whole range has not been run on the last of these fixes.

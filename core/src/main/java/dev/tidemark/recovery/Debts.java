@@ -101,11 +101,12 @@ record Debts(
     Abandoned owed =
         owed(last, earlier.keptIn(lane), settings.ignoresDrops() ? earlier.seqs().get(lane) + 1 : 1)
             .notBelow(last == null ? 0 : last.ownSeq());
-    // An operator may have emptied the sinks, and the mark that says so be lost.
+    // An operator may have emptied the sinks, and the mark be lost. Only keyed deletes are
+    // harmless.
     boolean doubted =
         last == null
             ? mayHaveUnreportedRows(record, epoch)
-            : last.doubted() || last.asksFor(Ask.EMPTIED);
+            : last.doubted() || (shape.key().isEmpty() && last.asksFor(Ask.EMPTIED));
     if (isGone
         && config.namesOnDrop(name)
         && !config.ignoresDrops(name, record.parents(), List.of())) {

@@ -189,7 +189,7 @@ class DebtsTest {
   }
 
   @Test
-  void aLaneThatHasAskedForItsSinksToBeEmptiedIsDoubted() {
+  void aKeylessLaneThatHasAskedForItsSinksToBeEmptiedIsDoubted() {
     LaneProgress asking = LIVE.cutOff(100, TableState.FAILED, "run it with --emptied", false);
 
     assertThat(debts("", asking)).singleElement().matches(Debt::isDoubted);

@@ -183,6 +183,8 @@ final class LaneStarter {
     boolean stops =
         output.isStarted()
             && !output.isInherited()
+            // A lane that has only paid a debt has its shape from a history that is lost.
+            && !output.isOf(0)
             && output.rows().mayHaveTable()
             && next.settings().stopOnSchemaChange()
             && !lane.work().approved()

@@ -15,6 +15,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Change.Origin;
 import dev.tidemark.output.Samples;
@@ -130,6 +131,28 @@ class ClosedNamesTest {
     shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.REJOIN));
 
     assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+  }
+
+  @Test
+  void aLaneThatHasPaidItsDebtStartsBesideOneThatHasRowsAlready() {
+    Placement two = new Placement(TABLE.table(), TABLE.topic(), false, List.of(0, 1));
+    Shape lost =
+        new Shape(
+            TABLE.table(), 0, 0, List.of(Samples.column("old", "text")), List.of(0), List.of());
+    Debt debt =
+        new Debt(
+            new Capture(lost, two, STOPPING.settings(), List.of()),
+            null,
+            new Abandoned(1, null, false, 0));
+    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
+    shard.mark(new Mark.Retire(two, shard.pos, false, Cause.RECOPY));
+    shard.cover();
+
+    Capture table = new Capture(PLAIN.shape(), two, STOPPING.settings(), List.of());
+    shard.mark(new Mark.Start(table, 0, shard.pos, true, 0, 0, 0, true, false, 0));
+
+    assertThat(shard.lane().error()).isNull();
+    assertThat(shard.lane().relation()).isEqualTo(RELATION);
   }
 
   @Test
