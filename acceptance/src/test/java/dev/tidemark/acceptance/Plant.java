@@ -103,6 +103,7 @@ enum Plant {
         r.waiting(),
         r.gapFrom(),
         r.gapTo(),
-        r.eventsTo());
+        r.eventsTo(),
+        false);
   }
 }
