@@ -104,6 +104,6 @@ enum Plant {
         r.gapFrom(),
         r.gapTo(),
         r.eventsTo(),
-        false);
+        r.byPage());
   }
 }
