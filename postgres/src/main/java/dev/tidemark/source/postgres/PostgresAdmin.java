@@ -13,6 +13,7 @@ import dev.tidemark.source.postgres.connection.LoginFailures;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
+import dev.tidemark.source.postgres.setup.LongSnapshots;
 import dev.tidemark.source.postgres.setup.OtherHostsSlots;
 import dev.tidemark.source.postgres.setup.OtherTriggers;
 import dev.tidemark.source.postgres.setup.OwnersDump;
@@ -67,6 +68,7 @@ record PostgresAdmin(
       }
       problems.addAll(OtherTriggers.problems(database, names()));
       OwnersDump.note(database, names()).ifPresent(problems::add);
+      problems.addAll(LongSnapshots.notes(database, names(), options.included()));
       problems.addAll(standbys.problems(database));
       problems.addAll(FailoverCheck.of(database, connector.primary(), names()).problems(database));
       if (IllegibleNames.search(database)) {

@@ -65,6 +65,30 @@ class ServerChecksIT {
   }
 
   @Test
+  void forecastsTheSnapshotOfALargeTableThatHasNoIndexAndCannotBeCopiedByPage() {
+    database.execute(
+        "CREATE TABLE heap (id int) WITH (autovacuum_enabled = off)",
+        "CREATE TABLE indexed (id int UNIQUE)");
+    database.session();
+    database.execute(
+        "UPDATE pg_class SET relpages = 16845703 WHERE relname IN ('heap', 'indexed')");
+    if (SERVER.majorVersion() >= 15) {
+      assertThat(database.source().admin().check())
+          .noneMatch(note -> note.cause().contains("snapshot"));
+      database.execute(
+          "CREATE EXTENSION pg_walinspect",
+          "ALTER EXTENSION pg_walinspect DROP FUNCTION pg_get_wal_record_info");
+    }
+
+    assertThat(database.source().admin().check())
+        .filteredOn(note -> note.cause().contains("snapshot"))
+        .singleElement()
+        .extracting(Problem::sentence)
+        .asString()
+        .contains("public.heap", "about 10 min", "pg_walinspect");
+  }
+
+  @Test
   void refusesTriggersThatSupautilsSkips() {
     String api = database.name + "_api";
     database.session();
