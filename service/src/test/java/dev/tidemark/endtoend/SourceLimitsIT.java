@@ -158,6 +158,25 @@ class SourceLimitsIT {
   }
 
   @Test
+  void aChangeThatCannotBeSentCostsATableThatHadNoPublicationOfItsOwnAGap() throws SQLException {
+    server.execute("CREATE TABLE u (n int)");
+    awaitExact("u", _ -> true);
+    rig.nodes().getFirst().stop();
+    server.execute(
+        "DROP PUBLICATION "
+            + server.query(
+                """
+                SELECT quote_ident(pubname) FROM pg_publication
+                WHERE split_part(pubname, '$', 3) = 'u'::regclass::oid::text
+                """));
+
+    commitLostChanges(beginUnsendable("INSERT INTO u VALUES (3)"));
+    rig.startNodes();
+
+    awaitGapAndExact("u");
+  }
+
+  @Test
   void onVersion14AChangeThatCannotBeSentCostsPartitionsAGap() throws SQLException {
     assumeTrue(server.majorVersion() == 14);
 
