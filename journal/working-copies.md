@@ -21,7 +21,7 @@ It also held back an honest `therapy_sessions` beside an excluded `sessions`, wh
 | `pg_depend` | Has the row type, but nothing for `LIKE` or a query. |
 | The transaction's locks alone | Both `LIKE` and a query keep a lock on the original. But so does a migration tool's read of its own, often excluded, table of versions, and a foreign key. |
 | The command's text alone | It can hold a whole script, names no schema, and is missing inside an SQL function. |
-| **A lock, and the text or the columns (chosen)** | `LIKE` needs the name after that word, and every column. A query needs the name in its own statement or, for a view, over half of the columns. |
+| **A lock, and the text or the columns (chosen)** | `LIKE` needs the name after that word, and every column. A query needs the name in its own statement, unless that can hide it. |
 | A note by the copy's id | A dump changes ids. So a note goes by name, and the triggers move it at a rename and clear it at a birth. |
 
 `pg_locks` lists every session's locks, so a plain `CREATE TABLE` reads it only once the text and the columns have pointed at a table that is left out.
@@ -39,6 +39,20 @@ It also held back an honest `therapy_sessions` beside an excluded `sessions`, wh
 - A copy that the patterns exclude gets no note. Otherwise a schema that is built under an excluded name could not be swapped in.
 - A copy of an unreadable table is noted only if default privileges have opened it. A later `GRANT` is a decision.
 - "Older than the triggers" compares ids. After their counter wraps, a new table can be judged by likeness, and an old one is covered by its note.
+
+## What a trial on real processes changed
+
+At first a query's original needed its name in the statement, or over half of its columns in the copy. That erred both ways:
+
+| `CREATE TABLE AS` | did |
+|---|---|
+| One secret column through a view, a function or `EXECUTE`, or with `';'` in a literal | It was emitted. |
+| A captured table, in a transaction that had read an excluded one with like columns | It was held back. |
+| A count over a table outside `include` | It was held back, though 0.7.0 captured it. |
+
+Now a statement that names a view, a user's function or `EXECUTE` is tied to all that its transaction has locked, and any other only to what it names.
+Counts of scans before and after the command would be exact. But a trigger at the start cannot tell a temporary table, and would read `pg_locks` for each of those.
+A join that takes nothing from an excluded table is still held back. A copy by way of a temporary table is the application's.
 
 ## What no trigger can see
 

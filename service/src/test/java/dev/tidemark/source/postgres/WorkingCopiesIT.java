@@ -80,6 +80,13 @@ class WorkingCopiesIT {
           cards  | CREATE TABLE shadow AS SELECT pan AS p FROM cards
           cards  | SELECT * INTO shadow FROM cards
           cards  | CREATE VIEW v AS TABLE cards; CREATE TABLE shadow AS TABLE v
+          cards  | CREATE VIEW v AS TABLE cards # CREATE TABLE shadow AS SELECT pan FROM v
+          cards  | CREATE FUNCTION f() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN max(pan) FROM cards; END' # CREATE TABLE shadow AS SELECT f()
+          cards  | PREPARE q AS SELECT pan FROM cards # CREATE TABLE shadow AS EXECUTE q
+          cards  | CREATE TABLE shadow AS SELECT string_agg(pan, ';') FROM cards
+          cards  | CREATE TABLE shadow AS /* it's all; */ SELECT pan FROM cards
+          cards  | CREATE FUNCTION f() RETURNS void LANGUAGE sql AS 'CREATE TABLE shadow AS SELECT pan FROM cards' # SELECT f()
+          closed | CREATE TABLE shadow AS SELECT pan FROM closed
           cards  | CREATE TABLE shadow (id int, whole cards[])
           cards  | DO $$ BEGIN EXECUTE concat('CREATE TABLE shadow (LI', 'KE cards)'); END $$
           cards  | CREATE FUNCTION f() RETURNS void LANGUAGE sql AS 'CREATE TABLE shadow (LIKE cards)' # SELECT f()
@@ -178,6 +185,7 @@ class WorkingCopiesIT {
         "CREATE TABLE gift_cards (id int, pan text)",
         "SELECT count(*) FROM cards WHERE pan LIKE 'x'; CREATE TABLE gift_cards (id int, pan text)",
         "SELECT count(*) FROM cards; CREATE TABLE gift_cards AS SELECT 1 AS total WITH NO DATA",
+        "SELECT count(*) FROM cards; CREATE TABLE gift_cards AS TABLE orders",
         "CREATE TABLE other (LIKE cards); CREATE TABLE gift_cards (id int, total int)",
         "CREATE TABLE tool.cards (id int, pan text) # CREATE TABLE gift_cards (LIKE tool.cards)",
         "CREATE TABLE gift_cards (LIKE cards) # DROP TABLE gift_cards # CREATE TABLE gift_cards (LIKE orders)",
@@ -190,6 +198,22 @@ class WorkingCopiesIT {
     database.execute("INSERT INTO cards VALUES (1, 'secret')");
 
     database.execute((commands + "; INSERT INTO gift_cards VALUES (1)").split("#", -1));
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void aTableOutsideIncludeHasCopiesThatStayOutAndReportsThatDoNot() {
+    database.execute(
+        "SELECT tidemark_%s.select_tables('{public.r*}', '{}')".formatted(database.name));
+    database.execute(
+        "INSERT INTO closed VALUES (1, 'secret')", "CREATE TABLE replica AS TABLE closed");
+    assertThat(database.query("SELECT count(*) FROM pg_publication_tables WHERE tablename ^@ 'r'"))
+        .isEqualTo("0");
+
+    database.execute(
+        "CREATE TABLE report AS SELECT id, count(*) FROM closed GROUP BY id",
+        "INSERT INTO report VALUES (2, 1)");
 
     assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
   }

@@ -104,16 +104,35 @@ CREATE OR REPLACE FUNCTION @name@.overlap(copy oid, original oid) RETURNS float8
   SELECT avg(EXISTS (SELECT FROM pg_attribute WHERE attrelid = copy AND attname = a.attname)::int)::float8
   FROM pg_attribute a WHERE attrelid = original AND attnum > 0 AND NOT attisdropped $$;
 
--- The tables, in any schema, whose names stand in this SQL after the regular expression "lead".
+-- The names, without their schemas, that stand in this SQL after the regular expression "lead".
+CREATE OR REPLACE FUNCTION @name@.names_in(source text, lead text) RETURNS name[] LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  word CONSTANT text := $re$(?:"(?:[^"]|"")+"|[^][:space:]"'.,;():[]+)$re$;
+BEGIN
+  RETURN ARRAY(
+    SELECT DISTINCT CASE WHEN hit[1] ^@ '"' THEN replace(substr(left(hit[1], -1), 2), '""', '"') ELSE lower(hit[1]) END
+    FROM regexp_matches(source COLLATE "C", format('%s(?:%2$s[[:space:]]*[.][[:space:]]*)*(%2$s)', lead, word), 'gi') hit);
+END $$;
+
+-- The tables, in any schema, that have one of those names.
 CREATE OR REPLACE FUNCTION @name@.tables_named(source text, lead text) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-  word CONSTANT text := $re$(?:"(?:[^"]|"")+"|[^][:space:]"'.,;():[]+)$re$;
-  names CONSTANT name[] := ARRAY(
-    SELECT DISTINCT CASE WHEN hit[1] ^@ '"' THEN replace(substr(left(hit[1], -1), 2), '""', '"') ELSE lower(hit[1]) END
-    FROM regexp_matches(source COLLATE "C", format('%s(?:%2$s[[:space:]]*[.][[:space:]]*)*(%2$s)', lead, word), 'gi') hit);
+  names CONSTANT name[] := @name@.names_in(source, lead);
 BEGIN
   RETURN ARRAY(SELECT c.oid @user_tables@ AND c.relname = ANY (names) AND c.relkind IN ('r', 'p'));
+END $$;
+
+-- Whether the statement may read tables that it does not name: by a view, a user's function or a prepared query.
+CREATE OR REPLACE FUNCTION @name@.reads_indirectly(statement text) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  names CONSTANT name[] := @name@.names_in(statement, '');
+BEGIN
+  RETURN 'execute' = ANY (names)
+    OR EXISTS (SELECT FROM pg_class WHERE relname = ANY (names) AND relkind = 'v' AND oid >= 16384)
+    OR EXISTS (SELECT FROM pg_proc WHERE proname = ANY (names) AND oid >= 16384 AND provolatile <> 'i'
+                 AND pronamespace <> '@name@'::regnamespace);
 END $$;
 
 -- The tables that this transaction has read, or has taken a definition from. It keeps that lock to its end.
@@ -133,20 +152,30 @@ CREATE OR REPLACE FUNCTION @name@.is_template(original oid, copy oid) RETURNS bo
   FROM pg_class o WHERE o.oid = original $$;
 
 -- The tables that a new one was made from. "command" may have other statements too, and lacks the text of one
--- in an SQL function. The transaction may have locked a table for other reasons. So neither counts alone.
+-- in an SQL function. The transaction may have locked a table for other reasons. So a lock counts alone only
+-- where the text does not show what a query reads.
 CREATE OR REPLACE FUNCTION @name@.made_from(copy oid, by_query boolean, command text) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   own_name CONSTANT text COLLATE "C" := (SELECT replace(lower(relname), '"', '""') FROM pg_class WHERE oid = copy);
+  statement text;
   named oid[];
   originals oid[];
 BEGIN
   IF by_query THEN
-    named := ARRAY(
-      SELECT unnest(words) FROM string_to_table(command COLLATE "C", ';') statement, @name@.tables_named(statement, '') words
-      WHERE strpos(lower(statement), own_name) > 0 AND copy = ANY (words));
-    originals := ARRAY(SELECT id FROM unnest(@name@.tables_read()) id
-                   WHERE id <> copy AND (id = ANY (named) OR @name@.overlap(copy, id) > 0.5));
+    -- A semicolon in a literal or a comment ends no statement.
+    SELECT string_agg(hit[1], ';') INTO statement
+    FROM regexp_matches(command COLLATE "C", $re$(?:'[^']*'|--[^\n]*|/[*][^*]*[*]/|[^;'])+$re$, 'g') hit
+    WHERE CASE WHEN strpos(lower(hit[1]), own_name) > 0 THEN copy = ANY (@name@.tables_named(hit[1], '')) END;
+    originals := @name@.tables_read();
+    IF statement IS NOT NULL AND NOT @name@.reads_indirectly(statement) THEN
+      named := @name@.tables_named(statement, '');
+      originals := ARRAY(SELECT unnest(originals) INTERSECT SELECT unnest(@name@.family(named)));
+    END IF;
+    -- Nobody has withheld a table that is merely outside source.include, so a report on it is no copy.
+    originals := ARRAY(
+      SELECT id FROM unnest(originals) id WHERE CASE WHEN id <> copy THEN @name@.overlap(copy, id) > 0.5
+        OR @name@.listed(id, 'include') OR NOT @name@.as_original(id) @> '[{"closed": true}]' END);
   ELSE
     named := CASE WHEN strpos(command, 'SQL function "') > 0 THEN @name@.tables_read()
                   WHEN strpos(lower(command COLLATE "C"), 'like') > 0 THEN @name@.tables_named(command, 'like[[:space:]]*') END;
