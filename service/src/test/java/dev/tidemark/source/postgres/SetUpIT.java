@@ -112,6 +112,24 @@ class SetUpIT {
     assertThat(database.events()).isEmpty();
   }
 
+  @Test
+  void theUndoDropsMorePublicationsThanTheServerHasLocks() {
+    database.execute(
+        Names.of(database.name)
+            .sql(
+                """
+                DO $$ BEGIN FOR n IN 1..30000 LOOP
+                  EXECUTE format('CREATE PUBLICATION %I', '@singles@' || n || '$1'); COMMIT;
+                END LOOP; END $$
+                """));
+    String script = database.source().admin().setUpScript();
+    database.execute(script);
+
+    undo(script, database);
+
+    assertThat(database.query("SELECT count(*) FROM pg_publication")).isEqualTo("0");
+  }
+
   private static void undo(String script, TestDatabase in) {
     script
         .substring(script.indexOf("-- To undo"))

@@ -128,10 +128,15 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
         names.sql("DROP SCHEMA IF EXISTS @name@ CASCADE;"),
         "DROP PUBLICATION IF EXISTS " + names.publications() + ";",
         names.sql(
-            "DO $$ DECLARE added name; BEGIN FOR added IN SELECT pubname FROM pg_catalog.pg_publication"
+            "DO $$ DECLARE added record; BEGIN FOR added IN SELECT pubname, pg_catalog.count(*) OVER () AS total"
+                + " FROM pg_catalog.pg_publication"
                 + " WHERE (pg_catalog.starts_with(pubname::text, '@name@$x') OR pg_catalog.starts_with(pubname::text, '@singles@'))"
                 + " AND pg_catalog.pg_has_role(pubowner, 'USAGE')"
-                + " LOOP EXECUTE pg_catalog.format('DROP PUBLICATION %I', added); END LOOP; END $$;"),
+                + " LOOP EXECUTE pg_catalog.format('DROP PUBLICATION %I', added.pubname);"
+                // Each takes two locks. A few need no commit, which a transaction block forbids.
+                + " IF added.total > 0.75 * pg_catalog.current_setting('max_locks_per_transaction')::int"
+                + " * pg_catalog.current_setting('max_connections')::int THEN COMMIT; END IF;"
+                + " END LOOP; END $$;"),
         names.sql("SELECT " + InstallationScript.UNLINK_LEDGER + ";"));
   }
 
