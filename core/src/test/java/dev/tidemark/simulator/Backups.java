@@ -26,6 +26,7 @@ final class Backups {
     Set<KeyedTopic> keyedTopics = broker.tables.keyedTopics();
     GateHistories gates = new GateHistories();
     broker.gates.gates().forEach(gates::restore);
+    long gateWrites = broker.gateWrites;
     List<Runnable> steps = new ArrayList<>();
     steps.add(broker.oracle.backUp());
     steps.add(broker.keyOracle.backUp());
@@ -36,6 +37,7 @@ final class Backups {
     return () -> {
       broker.binding = binding;
       broker.gates = gates;
+      broker.gateWrites = gateWrites;
       broker.isRestored = true;
       broker.committed.subList(committed, broker.committed.size()).clear();
       broker.catalogLost = catalogLost;

@@ -80,6 +80,7 @@ final class Broker {
   final List<Topics> shards = new ArrayList<>();
   final TableRecords tables = new TableRecords();
   GateHistories gates = new GateHistories();
+  long gateWrites;
   Catalog.Binding binding;
   boolean catalogLost;
 
@@ -162,8 +163,10 @@ final class Broker {
 
   long reach() {
     return bound() == null
-        ? 0
-        : ((long) binding.epoch() << Integer.SIZE) + (binding.history().isNew() ? 0 : 1);
+        ? gateWrites
+        : ((long) binding.epoch() << Integer.SIZE)
+            + gateWrites
+            + (binding.history().isNew() ? 0 : 1);
   }
 
   Catalog.Binding bind(Host writer, Catalog.Binding next) {

@@ -117,6 +117,7 @@ record SimulatedPipeline(Broker broker, Host host)
           boolean stand =
               broker.gates.reviseGates(
                   records, broker.binding == null ? 0 : broker.binding.epoch());
+          broker.gateWrites++;
           broker.world.trace(List.of("gates", stand, records));
 
           records.forEach(broker.oracle.excuses::gated);

@@ -53,7 +53,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
     private final Timeline timeline;
     private final LogGates gates;
     private long delivered;
-    private boolean hasKeptReach;
+    private long keptRevision = -1;
 
     Tail(Database database, Gates all, Connection connection) {
       this.database = database;
@@ -120,12 +120,12 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
 
     @Override
     public boolean keepCatalogReach(LongSupplier reach) {
-      if (!hasKeptReach) {
+      if (keptRevision != gates.revision()) {
         long present = reach.getAsLong();
         connection.check();
         database.catalogReach = Math.max(database.catalogReach, present);
       }
-      hasKeptReach = true;
+      keptRevision = gates.revision();
       return true;
     }
 

@@ -21,12 +21,14 @@ public final class FirstSight {
   private final Session session;
   private final Catalog catalog;
   private final Gates gates;
+  private final CatalogWitness witness;
   private long dueMillis;
 
   public FirstSight(Session session, Config config, Catalog catalog) {
     this.session = session;
     this.catalog = catalog;
     gates = config.gates().in(catalog);
+    witness = new CatalogWitness(session, catalog);
     dueMillis = config.excludesColumns() ? Long.MIN_VALUE : Long.MAX_VALUE;
   }
 
@@ -39,6 +41,14 @@ public final class FirstSight {
       dueMillis = Long.MAX_VALUE;
       return;
     }
+    if (catalog
+        .binding()
+        .filter(bound -> !bound.identity().equals(session.identity()))
+        .isPresent()) {
+      return;
+    }
+    // A second sight would make a restored catalog as long as it was, and so hide the restore.
+    witness.compare();
     GateRules rules = gates.latest();
     Set<Long> known =
         rules.view().histories().stream().map(GateHistory::relation).collect(Collectors.toSet());
@@ -54,6 +64,7 @@ public final class FirstSight {
     if (!records.isEmpty()) {
       // One that does not stand has been overtaken by a gate, or by another node's sight.
       var _ = catalog.reviseGates(records);
+      witness.compare();
     }
     dueMillis = nowMillis + INTERVAL_MILLIS;
   }

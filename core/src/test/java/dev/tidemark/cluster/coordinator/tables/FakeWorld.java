@@ -342,6 +342,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public boolean reviseGates(List<GateHistory> records) {
+    reach++;
     return gates.reviseGates(records);
   }
 
@@ -427,6 +428,13 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   @Override
   public long reach() {
     return reach;
+  }
+
+  @Override
+  public void expect(long expected) {
+    if (reach < expected) {
+      throw new IllegalStateException("the catalog has gone back");
+    }
   }
 
   @Override
