@@ -113,7 +113,7 @@ It accepted a case if no fix can close all of it, though one might narrow it. It
 | A right returns with a membership | Accepted | As before, and it now has its test. |
 | The application copies excluded values into an included table | Accepted | It can read them and insert them, which the log shows as any other insert. That is no gap, so nothing can be announced. |
 
-Two corners of [a short membership](bugs/short-membership-went-unseen.md) had no argument and no entry. They are now in the README.
+Two corners of [a short membership](bugs/short-membership-went-unseen.md) had no argument and no entry. They have since been fixed.
 
 ## Left to try
 

@@ -27,6 +27,6 @@
 **What is left** is argued in [the limits](../limits.md#after-an-undecodable-transaction). A table that the lost transaction renames, and that later DDL gives its name back, has its events under that name throughout.
 
 **In the simulator,** seeds from 1,000,000,000 on lose one commit in 200, marks and DDL included, unless they have secrets. Of the first 1,500, two failed.
-Seed 1000000256 was the oracle's fault: a mark that the journal had, and a lost shard never met, made it think that the shard's lane had answered up to there. Seed 1000001200 has secrets, so it loses no commit, and fails alike without this change.
+Seed 1000000256 was the oracle's fault: a mark that the journal had, and a lost shard never met, made it think that the shard's lane had answered up to there. Seed 1000001200 has secrets, so it loses no commit. It showed [another bug](second-sight-hid-a-restore.md).
 
 **Tests.** `UndecodableLogIT`, `LaterCommitsIT`, `MergerTest` and `UndecodedCommitsTest`.

@@ -1,13 +1,13 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.model.row.Image;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
@@ -174,8 +174,7 @@ class RegrantsIT {
   void aGrantGivesBackWhatWentWithAMembership() {
     run("CREATE ROLE @_group ROLE @", "GRANT SELECT ON s.t TO @_group");
     run("REVOKE SELECT ON s.t FROM @", "REVOKE @_group FROM @", insert(1));
-    restartForNewRights();
-    assertThat(inserted()).isEmpty();
+    assertThat(insertedDespiteRestarts()).isEmpty();
 
     run(insert(2), "GRANT SELECT ON s.t TO @", insert(3));
 
@@ -194,14 +193,60 @@ class RegrantsIT {
 
     run("REVOKE @_group FROM @", insert(1));
 
-    restartForNewRights();
-    assertThat(inserted()).isEmpty();
+    assertThat(insertedDespiteRestarts()).isEmpty();
   }
 
-  private void restartForNewRights() {
-    assertThatThrownBy(this::inserted).hasMessageContaining("rights");
-    log.close();
-    openLog();
+  @Test
+  void aTableThatIsDroppedAfterSuchAShortMembershipLetsNothingOut() {
+    run("CREATE ROLE @_group ROLE @", "GRANT SELECT ON s.t TO @_group");
+    run("REVOKE SELECT ON s.t FROM @", "REVOKE @_group FROM @", insert(1), "DROP TABLE s.t");
+
+    assertThat(insertedDespiteRestarts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "SERIALIZABLE"})
+  void aShortMembershipLetsNothingOutThoughTheRelayLooksWhileItsTransactionIsOpen(String level) {
+    run("BEGIN ISOLATION LEVEL " + level, "CREATE ROLE @_group ROLE @");
+    run("GRANT SELECT ON s.t TO @_group", "REVOKE SELECT ON s.t FROM @");
+    aside(insert(1));
+    assertThat(insertedDespiteRestarts()).containsExactly("1");
+
+    run("COMMIT", "REVOKE @_group FROM @", insert(2));
+
+    assertThat(insertedDespiteRestarts()).doesNotContain("2");
+  }
+
+  @Test
+  void aRevokeThatReliesOnAMembershipLetsNothingOutIfThatEndsBeforeItCommits() {
+    run("CREATE ROLE @_group ROLE @", "GRANT SELECT ON s.t TO @_group");
+    assertThat(insertedDespiteRestarts()).isEmpty();
+    run("BEGIN", "REVOKE SELECT ON s.t FROM @");
+    aside("REVOKE @_group FROM @");
+    assertThat(insertedDespiteRestarts()).isEmpty();
+
+    run("COMMIT", insert(1));
+
+    assertThat(insertedDespiteRestarts()).isEmpty();
+  }
+
+  @Test
+  void aMembershipThatIsGainedBeforeTheRelayHasReadAMigrationCostsNoChange() {
+    run("ALTER TABLE s.t ADD m int", insert(1), "DROP TABLE s.t", "CREATE ROLE @_group ROLE @");
+
+    assertThat(insertedDespiteRestarts()).containsExactly("1");
+  }
+
+  /** The relay restarts if it finds other memberships than at its last look. */
+  private List<String> insertedDespiteRestarts() {
+    try {
+      return inserted();
+    } catch (SourceException e) {
+      assertThat(e).hasMessageContaining("rights");
+      log.close();
+      openLog();
+      return inserted();
+    }
   }
 
   private void openLog() {

@@ -37,6 +37,7 @@ final class LogDecoder implements AutoCloseable {
       LogText text,
       Messages messages,
       LogGates gates,
+      RightsWatch rights,
       SourceOptions options,
       long startPos,
       long recentTxid,
@@ -49,7 +50,7 @@ final class LogDecoder implements AutoCloseable {
     this.wire = wire;
     this.messages = messages;
     rows = new RowDecoder(wire, text, relations, options.spillDirectory());
-    transaction = new TransactionBuffer(relations, gates, options, startPos);
+    transaction = new TransactionBuffer(relations, gates, rights, options, startPos);
     txid = recentTxid;
   }
 

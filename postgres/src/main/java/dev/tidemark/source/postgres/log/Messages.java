@@ -28,9 +28,10 @@ import tools.jackson.core.JacksonException;
  *
  * <p>The other kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link
  * TriggerMessage}, as is {@code A}; {@code E}, edits of gates; {@code U}, which says that a right
- * was taken from the role; {@code O}, for {@link Regrants}; {@code S}, which names a spare
- * publication that a table has joined; and {@code G}, which says that the event triggers no longer
- * match the guard in its payload. The others list tables, for {@link TransactionBuffer}.
+ * was taken from the role; {@code H}, for {@link RightsWatch}; {@code O}, for {@link Regrants};
+ * {@code S}, which names a spare publication that a table has joined; and {@code G}, which says
+ * that the event triggers no longer match the guard in its payload. The others list tables, for
+ * {@link TransactionBuffer}.
  */
 public final class Messages {
   public static final int MAX_PAYLOAD_BYTES = Session.MAX_MARK_BYTES;
@@ -140,6 +141,7 @@ public final class Messages {
       case 'R' -> transaction.addReleased(payload);
       case 'N' -> transaction.addMissed(payload);
       case 'U' -> transaction.addRevocation();
+      case 'H' -> transaction.addMemberships(Payloads.parse(payload, Integer.class));
       case 'V' -> transaction.addVouched(payload);
       case 'T' -> tickets.add(Slice.of(payload.toArray()));
       case 'S' -> requireNamed(payload.text(), txid);

@@ -117,15 +117,15 @@ public final class PostgresTail implements LogTail {
     beside = connector.openRightsWatch();
     reconnect = () -> connector.reopenReplication(beside, owner);
     changedPages = new ChangedPages(beside, names);
-    rights = new RightsWatch(beside, names, gates);
     Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
+    rights = new RightsWatch(beside, names, gates, receipts);
     Messages messages =
         new Messages(names, secrets, secretWatch, marks, receipts, guard, publications);
     undecoded = new UndecodedCommits(beside, names, gates, options, guard);
     decoders =
         (wire, text, after) ->
             new LogDecoder(
-                wire, text, messages, gates, options, after, recentTxid, unsent, undecoded);
+                wire, text, messages, gates, rights, options, after, recentTxid, unsent, undecoded);
     stream =
         beside.orClose(
             () -> new LogStream(database, names, start, publications(), connect, decoders));

@@ -24,44 +24,44 @@ final class RightsWatch implements AutoCloseable {
   /** Below the relay's own interval between flushes, to which it therefore adds little. */
   private static final Duration LEAST_INTERVAL = Duration.ofMillis(5);
 
-  /**
-   * {@code seen} is the hash that a relay has noted, unless a trigger has spoilt that. A new set-up
-   * has zero.
-   */
-  private record Rights(long pos, long hash, long seen) {}
+  private record Rights(long pos, long hash) {}
 
   private final Database database;
   private final Names names;
   private final LogGates gates;
+  private final Receipts receipts;
   private final String question;
   private long vouchedPos;
   private long hash;
   private long askedNanos;
 
   /** Takes over the connection. */
-  RightsWatch(Database database, Names names, LogGates gates) {
+  RightsWatch(Database database, Names names, LogGates gates, Receipts receipts) {
+    this.receipts = receipts;
     this.database = database;
     this.names = names;
     this.gates = gates;
-    question = names.sql("SELECT pos, hash, @name@.note_rights(NULL) FROM @name@.rights()");
+    question = names.sql("SELECT pos, hash FROM @name@.rights()");
   }
 
   boolean hasVouchedFor(long pos) {
     return pos <= vouchedPos || gates.skims();
   }
 
-  /** For all commits so far. Only the first call shuts gates, as none may have passed a row yet. */
+  /**
+   * For all commits so far. The first call shuts gates, and a later one restarts the relay for
+   * that.
+   */
   void vouch() {
     boolean first = vouchedPos == 0;
     if (!first) {
       LockSupport.parkNanos(askedNanos + LEAST_INTERVAL.toNanos() - System.nanoTime());
     }
     askedNanos = System.nanoTime();
-    Rights now =
-        database.row(question, row -> new Rights(row.getLong(1), row.getLong(2), row.getLong(3)));
+    Rights now = database.row(question, row -> new Rights(row.getLong(1), row.getLong(2)));
     if (first) {
       shutIfChanged(now);
-    } else if (now.hash != hash || (now.seen != hash && now.seen != 0)) {
+    } else if (now.hash != hash) {
       throw new SourceException(
           "the rights of Tidemark's role have changed, so the relay restarts");
     }
@@ -70,17 +70,51 @@ final class RightsWatch implements AutoCloseable {
     gates.logged(now.pos);
   }
 
+  /**
+   * For a transaction whose triggers went by these memberships, which may have come and gone
+   * between two looks. It must have been delivered, so that its new tables are followed, and not
+   * confirmed.
+   */
+  void judge(int memberships, long txid) {
+    if (gates.skims() || memberships == hash >> Integer.SIZE) {
+      return;
+    }
+    var _ = receipts.awaitVisible(txid);
+    // Memberships that are newer than the hash could go again without changing it.
+    boolean kept =
+        database.test(
+            names.sql(
+                "SELECT @name@.has_kept_rights(?) AND ? = (SELECT hash FROM @name@.rights())"),
+            (long) memberships << Integer.SIZE,
+            hash);
+    if (!kept) {
+      // If the hash has changed, this throws, and the next relay judges the transaction.
+      vouch();
+      shutUnreadable(true, vouchedPos);
+    }
+  }
+
   @Override
   public void close() {
     database.close();
   }
 
-  /** Nothing shows when a right went, so the whole backlog of its table is refused. */
   private void shutIfChanged(Rights now) {
-    long seen = now.seen;
+    long seen = database.number(names.sql("SELECT @name@.note_rights(NULL)"));
     if (seen == now.hash && !gates.followsGap()) {
       return;
     }
+    // Ownership also ends with a role's last table, which takes no right from it.
+    boolean kept =
+        seen == 0
+            || seen >> Integer.SIZE == now.hash >> Integer.SIZE
+            || database.test(names.sql("SELECT @name@.has_kept_rights(?)"), seen);
+    shutUnreadable(!kept, now.pos);
+    var _ = database.number(names.sql("SELECT @name@.note_rights(?)"), now.hash);
+  }
+
+  /** Nothing shows when a right went, so the whole backlog of its table is refused. */
+  private void shutUnreadable(boolean droppedToo, long untilPos) {
     Object followed = gates.followed().stream().mapToLong(Long::longValue).toArray();
     List<Long> unknown = new ArrayList<>();
     List<TableColumns> partial =
@@ -97,18 +131,13 @@ final class RightsWatch implements AutoCloseable {
                     row -> Definition.parse(row.getString(1)).columnsAsIfPublished(),
                     (Object) some),
             unknown::add);
-    // Ownership also ends with a role's last table, which takes no right from it.
-    List<Long> gone =
-        seen == 0
-                || seen >> Integer.SIZE == now.hash >> Integer.SIZE
-                || database.test(names.sql("SELECT @name@.has_kept_rights(?)"), seen)
-            ? List.of()
-            : database.query(
-                "SELECT id FROM unnest(?::bigint[]) id WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id::oid)",
-                row -> row.getLong(1),
-                followed);
-    unknown.addAll(gone);
-    gates.shutUnreadable(partial, unknown, now.pos);
-    var _ = database.number(names.sql("SELECT @name@.note_rights(?)"), now.hash);
+    if (droppedToo) {
+      unknown.addAll(
+          database.query(
+              "SELECT id FROM unnest(?::bigint[]) id WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id::oid)",
+              row -> row.getLong(1),
+              followed));
+    }
+    gates.shutUnreadable(partial, unknown, untilPos);
   }
 }

@@ -41,6 +41,7 @@ final class TransactionBuffer implements AutoCloseable {
   private final SourceOptions options;
   private final Relations relations;
   private final LogGates gates;
+  private final RightsWatch rights;
   private final HeldEvents events;
   private final Regrants regrants;
 
@@ -73,6 +74,11 @@ final class TransactionBuffer implements AutoCloseable {
   /** The dropped tables that Tidemark's role could read whole, whatever else was revoked. */
   private final Set<Long> vouched = new HashSet<>();
 
+  /**
+   * The hashes of the memberships by which this transaction's triggers judged the role's rights.
+   */
+  private final Set<Integer> memberships = new HashSet<>();
+
   private boolean begun;
 
   /** Of the change that is delivered next. */
@@ -82,7 +88,13 @@ final class TransactionBuffer implements AutoCloseable {
 
   private record Refusal(TableName name, String reason) {}
 
-  TransactionBuffer(Relations relations, LogGates gates, SourceOptions options, long startPos) {
+  TransactionBuffer(
+      Relations relations,
+      LogGates gates,
+      RightsWatch rights,
+      SourceOptions options,
+      long startPos) {
+    this.rights = rights;
     regrants = new Regrants(startPos);
     this.relations = relations;
     this.gates = gates;
@@ -119,6 +131,7 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   void addAnnouncement(TriggerMessage announcement, Slice json) {
+    addMemberships(announcement.memberships());
     boolean delivered = announcement.cause() != DdlChange.Cause.GRANTS;
     for (DdlChange change : announcement.alterations()) {
       Passage passage = relations.announced(change, edits.remove(change.relation()));
@@ -146,6 +159,7 @@ final class TransactionBuffer implements AutoCloseable {
   /** A table whose rows have been refused for want of a right arrives again. */
   void addRegrants(Slice json, long pos) {
     Regrants.Message message = Regrants.Message.parse(json);
+    addMemberships(message.tables().memberships());
     Token snapshot = message.token();
     for (DdlChange arrival : message.arrivals()) {
       Definition now = arrival.definition();
@@ -202,6 +216,12 @@ final class TransactionBuffer implements AutoCloseable {
     }
   }
 
+  void addMemberships(@Nullable Integer hash) {
+    if (hash != null) {
+      memberships.add(hash);
+    }
+  }
+
   void addRevocation() {
     gates.revoked(relation -> !vouched.contains(relation));
   }
@@ -253,6 +273,8 @@ final class TransactionBuffer implements AutoCloseable {
     if (begun) {
       listener.commit();
     }
+    memberships.forEach(hash -> rights.judge(hash, txid));
+    memberships.clear();
     return begun;
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param parents of a new partition, in a message whose definition has none
  * @param attachments in place of the definition's, if there are several tables
  * @param bytes by relation, for tables that arrive with rows
+ * @param memberships a hash of those that gave Tidemark's role its rights; null before 0.8.0
  */
 record TriggerMessage(
     long relation,
@@ -27,7 +28,8 @@ record TriggerMessage(
     @Nullable Map<Long, String> names,
     @Nullable List<TableName> parents,
     @Nullable Map<Long, Attachment> attachments,
-    @Nullable Map<Long, Long> bytes) {
+    @Nullable Map<Long, Long> bytes,
+    @Nullable Integer memberships) {
 
   static TriggerMessage parse(Slice json) {
     return Payloads.parse(json, TriggerMessage.class);

@@ -63,16 +63,14 @@ BEGIN
   GROUP BY traits, place / 20000;
 END $$;
 
--- For a trigger that goes by the role's rights. If no relay has seen the memberships that give them, these
--- could go again and leave the hash of rights() as it was. So the one that was seen is spoilt.
-CREATE OR REPLACE FUNCTION @name@.rely_on_rights() RETURNS void LANGUAGE plpgsql STABLE SET jit = off AS $$
+-- The high half of the hash that rights() would give the role now. A trigger that goes by the role's rights
+-- logs it, as a membership can come and go between two looks of a relay.
+CREATE OR REPLACE FUNCTION @name@.memberships() RETURNS int LANGUAGE plpgsql STABLE SET jit = off AS $$
+DECLARE
+  reader CONSTANT oid := @name@.capture_role();
 BEGIN
-  IF to_regclass('@name@.rights_seen') IS NOT NULL AND NOT current_setting('transaction_read_only')::boolean THEN
-    PERFORM setval('@name@.rights_seen', last_value # (1 + abs(hashtext(gen_random_uuid()::text) / 2)))
-    FROM @name@.rights_seen, @name@.capture_role() reader
-    WHERE last_value <> 0 AND last_value >> 32 <> hashtext(concat(@name@.roles_of(reader, NULL),
-      pg_has_role(reader, 'pg_database_owner', 'USAGE'), (SELECT rolsuper FROM pg_roles WHERE oid = reader)));
-  END IF;
+  RETURN hashtext(concat(@name@.roles_of(reader, NULL), pg_has_role(reader, 'pg_database_owner', 'USAGE'),
+    (SELECT rolsuper FROM pg_roles WHERE oid = reader))) WHERE reader IS NOT NULL;
 END $$;
 
 -- What is logged about a group of alike tables. Null if there is no secret, as then no relay will
@@ -84,9 +82,9 @@ BEGIN
   IF NOT @name@.has_secret() THEN
     RETURN NULL;
   END IF;
-  PERFORM @name@.rely_on_rights();
   RETURN json_build_object(
     'cause', cause,
+    'memberships', @name@.memberships(),
     'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe_since(relations[1], older) END,
     'relations', relations::bigint[],
     'attachments', CASE WHEN cause <> 'UNKNOWN' AND cardinality(relations) > 1 THEN @name@.attachments(relations) END,

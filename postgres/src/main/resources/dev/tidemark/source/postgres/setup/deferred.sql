@@ -63,7 +63,8 @@ END $$;
 -- does, there is no need to look at every table again.
 CREATE OR REPLACE FUNCTION @name@.follow_revoke() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @name@.latest('@name@.rely_on_rights()');
+  PERFORM @name@.emit('H', convert_to(hash, 'UTF8'))
+  FROM @name@.latest('SELECT @name@.memberships() WHERE @name@.has_secret()') hash WHERE hash IS NOT NULL;
   IF @name@.take_notes('revoked') = '{}' THEN
     IF @name@.latest('@name@.narrowed()') = '{}' THEN
       RETURN;
