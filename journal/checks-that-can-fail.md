@@ -41,5 +41,5 @@ The draft gave each table a secret, renamed it in whole trees, and listed it eit
 Three were [a move that routed a table before its gate](bugs/move-routed-a-table-before-its-gate.md).
 
 The fourth is open, for lack of time. A secret is renamed, and the tree's last partition is dropped before the new name is listed. The coordinator remembers that gate under the table's name.
-A new epoch then replaces it by the dropped table's empty one, so the next partition lets the secret pass (`NewTablesTest.andANewEpochToo`).
+A new epoch then replaces it by the dropped table's empty one, so the next partition lets the secret pass (`NewTablesTest.aSecretsNewNameOutlastsItsLastPartitionAndANewEpoch`).
 `GateHistories.later` should keep the remembered steps under the other record's version. That was not tried.

@@ -5,7 +5,7 @@ It amends "A deposed leader" in [one-delivery.md](one-delivery.md).
 ## The problem
 
 A view was believed once all its living replicas had answered, whatever they said. So a successor that had been cut off in its turn confirmed its predecessor's view, and was then taken for the leader.
-`TopicMetadataTest.norDoTwoGroupsThatWereCutOffInTurn` showed it, on made-up answers. It was never run on real brokers.
+`TopicMetadataTest.twoGroupsOfBrokersThatWereCutOffInTurnGiveNoAnswer` showed it, on made-up answers. It was never run on real brokers.
 
 | option | why not |
 |---|---|

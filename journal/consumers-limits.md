@@ -22,6 +22,6 @@ None of these fixes was built, for lack of time.
 | Kept rows that a sibling overwrote under an earlier release | Emit them again from the topic. `upgrade` names them and asks. | None; see [the upgrade](upgrade-to-0.8.0.md) |
 | `purge` of a shared topic | Copy all its tables afresh, and cut before the first copy. Kept rows would forbid it. | `OpenBugsOfOutputIT.aPartitionCanBePurgedInItsRootsTopic` |
 | No command takes a table that has left the reports | A mark that brings its lane back. | `OpenBugsOfOutputIT.theRowsOfSuchATableCanBeDeletedAgain` |
-| A waiting request goes with a crash and the slot, or a reader of the secret repeats it | Keep requests in the catalog, and not in an unlogged table. | `KeptRequestsIT.oneOutlastsACrashAndTheSlot`, `ForgeryIT.aReaderCannotRepeatAnOperatorsRequest` |
+| A waiting request goes with a crash and the slot, or a reader of the secret repeats it | Keep requests in the catalog, and not in an unlogged table. | `KeptRequestsIT.aRequestOutlastsACrashAndTheSlot`, `ForgeryIT.aReaderCannotRepeatAnOperatorsRequest` |
 | Two lanes need over 1,598 columns between them in BillingMirror | Set the columns that do not fit aside, by their rows' fingerprints, until an exact cut. | `MirrorTableIT.twoLanesMayHaveMoreColumnsBetweenThemThanATableHolds` |
 | Aborted records come again with other headers after an upgrade | Refuse an upgrade after an unclean stop. | None: it needs a release that was saved in the middle of a write. |

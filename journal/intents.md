@@ -24,7 +24,7 @@ The table fails, and `resnapshot --fresh` mends it.
 My first design had an intent for every write. That would have failed a table at a plain kill, if it had been idle for longer than its retention and Kafka had been restarted meanwhile.
 So an owner first asks where the partition starts, unless it has committed to it in the last second. If the marker has expired, no committed record is left to lose, and it stores no intent.
 
-The needless stop of `RefilledHoleTest.orOneThatNoneHas` is a little wider: a write now begins with its intent, and it is enough that the marker expires.
+The needless stop of `RefilledHoleTest.deletedAbortedRecordsAreNoHoleAfterAnElectionThatNoOwnerHasSeen` is a little wider: a write now begins with its intent, and it is enough that the marker expires.
 
 ## What is left
 

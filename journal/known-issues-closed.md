@@ -22,7 +22,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 
 | | trigger | outcome | test |
 |---|---|---|---|
-| 1† | Promotion soon after a slot's first sync | gone | `CopiedSlotIT.soItIsIfTheAdministratorMayNotListSnapshots`. It is an announced gap. |
+| 1† | Promotion soon after a slot's first sync | gone | `CopiedSlotIT.aSyncedSlotThatWouldMissDdlIsReplacedThoughTheAdministratorMayNotListSnapshots`. It is an announced gap. |
 | 2 | A superuser hides DDL | limit | `SourceLimitsIT` |
 | 3 | A row enters one partition before it leaves another | remainder | `FamiliesIT.rowsThatAreCopiedOutOfTheDefaultPartitionSurviveTheirDelete`, `FamiliesIT.keysThatOnlyTheLeavesHaveNameTheirTable` |
 | 4 | A drop precedes its successor's attach | gone | `FamiliesIT.aTableThatWasFilledFirstMovesInWhenItIsAttached`, and under a pattern `PatternFamiliesIT.aTableThatIsFilledFirstEntersTheTopicOnlyWhenItIsAttached` |
@@ -32,10 +32,10 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 8 | Partitions are switched to `debezium` | gone | `MovePlannerTest.leavesThatAreSwitchedToDebeziumMoveToTheSameShards`. It shows the plan, and no output. |
 | 9 | A table comes back with its key reordered | gone | `RowHashesTest.theOrderOfAKeysColumnsDoesNotCount` |
 | 10 | A key is reordered while one partition is empty | gone | the same, and `MovePlannerTest.aNewLeafJoinsThoseThatHaveRowsAndTakesTheirKey` |
-| 11 | `decimal_strings` is changed | gone | `RowHashesTest.norDoTrailingZerosWhateverTheTypeAndTheSettings` |
+| 11 | `decimal_strings` is changed | gone | `RowHashesTest.trailingZerosInAKeyDoNotCountWhateverTheTypeAndTheSettings` |
 | 12 | An old table's key gains trailing zeros | stop | `MovePlannerTest.soDoesATableWhoseEqualNumbersAreInDifferentLanes`. With one lane it is gone. The remedy passed on 0.4.0's topics, in `upgrade-partitions.sh apart`. |
 | 13 | A kept table is swapped in a gap | stop | `KeptRowsTest.aSwapInAGapIsRepairedThoughTheOldTableIsGone`, `EmptyingIT.aKeptNameThatIsTakenInAGapAsksWhatBecomesOfItsRows` |
-| 14 | A kept table's drop meets a loss in Kafka | stop | In two parts: `LostShardTest.itStopsAndThenGoesOnAboveTheBase`, `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord`. The last report's figures may still be off, but it has an `error`. |
+| 14 | A kept table's drop meets a loss in Kafka | stop | In two parts: `LostShardTest.aShardThatHasLostItsHistoryStopsAndThenGoesOnAboveTheBase`, `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord`. The last report's figures may still be off, but it has an `error`. |
 | 15† | A drop just after the parent got `"keep"` | gone | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`, `FamiliesIT.aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep`, `RetirementsTest.evenIfTheTableIsDetachedBeforeItsDrop` |
 | 16 | A drop just after the parent got `"delete"` | gone | `RetirementsTest.itTakesItsParentsDelete` |
 | 17 | A kept table is dropped while not live | limit | `KeptRowsTest.earlyChangesReachTheTopicOfADroppedTable`, still marked |
@@ -47,12 +47,12 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 23 | A table is excluded or kept in the stop for a restore | gone | `NewEpochIT.afterTheSourceIsReplacedAbsentTablesKeepTheirRecordsAndTheOthersAreCopied`. A retirement that Kafka loses has no test of its own. |
 | 24 | Kafka goes back to when a kept table was empty | gone | `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord` |
 | 25 | A kept table's id is reused, and checkpoints are lost | gone | As 23. It loses no checkpoints, and does not assert that the id is reused. No lane crosses an epoch, so neither should matter. |
-| 26 | Expired rows' deletes fail, and the table is excluded | stop | `KeptRowsTest.itIsNotRetiredInSilenceIfThoseDeletesFail`, `KeptRowsTest.inATopicOfItsOwnATruncateTakesThePlaceOfThoseDeletes` |
+| 26 | Expired rows' deletes fail, and the table is excluded | stop | `KeptRowsTest.aLeftOutTableIsNotRetiredInSilenceIfItsDeletesFail`, `KeptRowsTest.inATopicOfItsOwnATruncateTakesThePlaceOfThoseDeletes` |
 | 27 | Source and Kafka are both restored | stop | `NewEpochIT.whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain`. `new-epoch` asks about Kafka. A restore of both to one moment is [a limit](restores.md#what-no-design-can-close). |
 | 28 | A `"stop"` table is altered during a loss | stop | As 23, which replaces the source where the trigger is a loss in Kafka. `new-epoch` names the table, and `--yes` copies it with its new columns. |
 | 29 | The slot is dropped, and Kafka restored | limit | `SlotPositionIT.theLastConfirmationOutlastsTheSlot`, still marked |
-| 30† | Most brokers are cut off and replaced | gone | `TopicMetadataTest`, with `norDoTwoGroupsThatWereCutOffInTurn`: the node [waits](confirming-leaders.md). Only one real broker has been cut off (`MovedLeaderIT`). |
-| 31 | Another pipeline makes a running one's topic again | stop | `TopicsIT.soDoesARunningNode`, `RemadeTopicIT.oneThatHasRecordsIsTakenOnlyAtTheOperatorsWord` |
+| 30† | Most brokers are cut off and replaced | gone | `TopicMetadataTest`, with `twoGroupsOfBrokersThatWereCutOffInTurnGiveNoAnswer`: the node [waits](confirming-leaders.md). Only one real broker has been cut off (`MovedLeaderIT`). |
+| 31 | Another pipeline makes a running one's topic again | stop | `TopicsIT.aRunningNodeLeavesATopicThatAHiddenPipelineHasMadeAgain`, `RemadeTopicIT.aRemadeTopicThatHasRecordsIsTakenOnlyAtTheOperatorsWord` |
 | 32 | The client of 0.3.0 misses a forgotten table | limit | none. The option that avoided it is gone. |
 | 33† | A refilled hole expires before a takeover | stop | `RefilledHoleTest`, and `PartitionGoesBackIT.aHoleThatIsFilledExactlyIsToldFromPartitionsThatHaveOnlyExpired`. A limit is left if Kafka also loses the write's intent: [the proof](intents.md#what-is-left). |
 | 34 | `"auto"`: a batch lands on a hole | gone | `DefaultsTest.noConfigTakesOutputOutOfTransactions` |
@@ -60,25 +60,25 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 36† | Another table excludes a renamed column's name | gone | `LogGatesTest.anotherTablesExclusionsDoNotConcernIt` |
 | 37 | A new table is written before it is published | remainder | `OpenBugsOfOutputIT.aNewTableHasEventsFromItsFirstRow`, `ArrivalsIT` |
 | 38† | `exclude_columns` is edited with several lanes | gone | `EditedExclusionsTest.severalLanesGoOnWithOrWithoutAKey`, `EditedExclusionsTest.aColumnThatIsLetInAndThenRenamedCostsNoEvent` |
-| 39† | A column is added and listed in one stop | gone | `LogGatesTest.rowsFromBeforeAListedColumnWasAddedPass`, `LogGatesTest.soDoThoseFromBeforeAnExcludedOneWasRenamed` |
+| 39† | A column is added and listed in one stop | gone | `LogGatesTest.rowsFromBeforeAListedColumnWasAddedPass`, `LogGatesTest.rowsFromBeforeAnExcludedColumnWasRenamedPass` |
 | 40 | A topic refuses a record | gone | `PassingDenialIT.aRecordThatWasTooLargeArrivesOnceTheLimitIsRaised`, `DeniedTopicsIT.deniedTopicsHoldUpNoOtherAndLoseNothing`. Both are stricter than before. Also `ParkedTablesIT.overAGibibyteCostsNoEvent`. |
 | 41 | New partitions after a loss | gone | `LostShardTest.aTableThatIsMadeLaterHasEventsFromItsFirstRow`, and as 23 |
 | 42 | A new pipeline's coordinator is replaced | gone | `TableReconcilerTest.aFirstTableIsOnTimeThoughAPredecessorStartedAnother` |
 | 43† | An excluded column is replaced and unlisted | gone | `LogGatesTest.aNewColumnThatTakesAnUnlistedNameIsCapturedAtOnce` |
 | 44† | A standby syncs beside overlapping writes | gone | `CopiedSlotIT.theSlotCatchesUpWithANewCopyBesideOverlappingWrites`, which now allows 20 s |
-| 45 | A failover undoes a forgotten table's drop | gone | `UndoneDropTest.soDoesAForgottenOne`, `EventsTest.aForgottenTableHasItsShardsLaterGapsAndNoEarlierOne`. Consumers must read the report's own `gap`. |
+| 45 | A failover undoes a forgotten table's drop | gone | `UndoneDropTest.aForgottenTableAnnouncesTheGap`, `EventsTest.aForgottenTableHasItsShardsLaterGapsAndNoEarlierOne`. Consumers must read the report's own `gap`. |
 | 46 | A row of over 32 MiB | gone | `LargeRowsIT.rowsThatGrowAsJsonAreEventsToo`, `LargeWritesIT.aRowOfAnySizeIsAnEvent`, `LargeRowsIT.aRowOverTheLimitHasBlobsThatVerifyLooksFor` |
 | 47 | A change is too large for the relay's heap | stop | `LargeRowsIT.anUpdateOfALargeRowIsAnEvent`, `LargeRowsIT.anUpdateThatIsTooLargeForTheHeapWaitsForALargerOne`. Below 512 MB, all tables can wait. |
 | 48 | PostgreSQL cannot send a change | limit | `LargeWritesIT.aChangeThatCannotBeSentCostsOtherTablesNoEvent`, still marked |
 | 49 | Kafka loses a chunk that was sent in part | stop | `LostChunkTest.theSeqsOfOneThatWasSentInPartAreNotGivenToOtherRows` |
 | 50† | Names are exchanged in the stop for an upgrade | remainder | `OldGatesTest.otherNamesHoldTheTableBack`, `LogGatesTest.aNewEpochTakesTheGateOverOnlyIfAllNamesAreAsTheyWere` |
 | 51† | `purge` misses a dropped partition's old name | stop | `PurgeAfterMigrationsIT.aDroppedPartitionKeepsItsRowsUntilTheOperatorDeletesThem`. The exact triggers were not rebuilt. |
-| 52† | So it does with no known relative | stop | `PurgeAfterMigrationsIT.soAreTheyInATopicThatEndedBeforeTheColumnWasRenamed`. Nor was this one. |
+| 52† | So it does with no known relative | stop | `PurgeAfterMigrationsIT.theValuesAreFoundInATopicThatEndedBeforeTheColumnWasRenamed`. Nor was this one. |
 | 53† | `pg_read_all_data` forges marks | remainder | `ForgeryIT`, `ForgedDdlIT`. Left: a gap, and the backlog of an earlier release, which has no proof ([receipts.md](receipts.md#what-remains)). |
 | 54† | Kafka and the source forget the exclusions | remainder | `KafkaGoesBackIT.aRenameStopsItsTableUntilTheConfigAloneWouldKeepTheColumnOut` |
 | 55† | A failover undoes an excluded column's drop | gone | `LogGatesTest.aFailoverThatUndoesADropLetsNothingThroughThoughItIsDroppedAgain` |
-| 56† | A secret is copied to a new table in a gap | gone | `LateRelayIT.soItIsIfThatLogIsLost`. The table waits. |
-| 57† | A revoke above `READ COMMITTED` | stop | `ColumnGrantsIT.alsoIfItWasPublishedAfterThatTransactionsSnapshot`. It is a gap. |
+| 56† | A secret is copied to a new table in a gap | gone | `LateRelayIT.aBackupIsHeldBackByANameThatOnlyALostLogHad`. The table waits. |
+| 57† | A revoke above `READ COMMITTED` | stop | `ColumnGrantsIT.aRevokedAndDroppedColumnNeedsAGrantIfItsTableWasPublishedAfterThatTransactionsSnapshot`. It is a gap. |
 | 58† | A right goes with a membership | gone | `ColumnGrantsIT.aColumnThatGoesWithAMembershipLeavesTheLog` |
 
 ## The remainders
@@ -88,7 +88,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 - **37.** The rows of `CREATE TABLE AS` come in the copy, as PostgreSQL writes them before any trigger runs, and a table that waits for a grant or behind an exclusion has a gap.
 - **50†.** A secret that takes a captured column's name, with all names left as they were, in a restore from a dump or the stop for an upgrade from 0.4.0, is emitted, because the catalog then looks as if the values had been copied.
 - **53†.** A role that can read the source's secret can cause a gap, and its false DDL is believed, with wrong rows or a leak, if it lies in the backlog of a crash or a failover, because the triggers must sign while no node runs and their receipts cannot be logged ([receipts.md](receipts.md)).
-- **54†.** A renamed secret that the config still lacks is emitted if Kafka and the source both forget the pipeline, because nothing is then left but the config. If only Kafka does, the table waits (`KafkaGoesBackIT.theyDoEvenIfALostHistoryIsToRestartByItself`).
+- **54†.** A renamed secret that the config still lacks is emitted if Kafka and the source both forget the pipeline, because nothing is then left but the config. If only Kafka does, the table waits (`KafkaGoesBackIT.exclusionsThatOnlyTheCatalogKnewWaitEvenIfALostHistoryIsToRestartByItself`).
 
 ## Tests that are weaker
 

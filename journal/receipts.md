@@ -31,7 +31,7 @@ The price is one insert in each announcement, and one round trip of the relay's.
 
 ## Through a crash
 
-At first the log before the first relay's start after a crash or a promotion was believed by its signatures, which left wrong rows and a leak (`ForgeryIT.andAWellFormedOne`).
+At first the log before the first relay's start after a crash or a promotion was believed by its signatures, which left wrong rows and a leak (`ForgeryIT.aWellFormedForgeryCostsAGapOnceTheReceiptsAreLost`).
 A reader can see all state, so a proof must be a write. It must also be logged, reach no publication, and not make migrations wait for each other. Only the last option was built.
 
 | option | verdict |

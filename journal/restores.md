@@ -38,7 +38,7 @@ With neither, and a `debezium` table, the command refuses until it has `--kafka-
 - **Both go back to one moment T.** In history A, all machines are switched off at T and on again. In B they run on, a sink reads more, and both disks are put back to T.
   Every byte that Tidemark can read is the same. A is a plain restart, which must go on with no operator, and B needs its sinks emptied. So nothing stops. `new-epoch` on a running pipeline doubts Kafka, and is the remedy.
 - **A lost base came from a clock that was ahead of both present ones.** Whatever base b is chosen from what is left, there is a history with the same remains whose lost base was b.
-  A refusal would not help, as the operator does not know that number either. `BasesTest.andOneThatTheSourceHasLostToo` stays marked.
+  A refusal would not help, as the operator does not know that number either. `BasesTest.aNewBaseClearsOneThatTheSourceHasLostToo` stays marked.
 
 ## A restore undoes a kept table
 

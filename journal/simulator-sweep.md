@@ -137,7 +137,7 @@ Later sweeps found the following. A seed takes another course at another commit.
 | 8555 and four more | **A blank lane had no debt for an answer to delete.** | [All lanes ask](bugs/answer-reached-only-one-lane.md). |
 | 58116 | **An attach passed for the end of a kept table.** | [It freezes the lane](bugs/attach-passed-for-a-kept-tables-end.md). |
 | 7899, 37515 and five more | The oracle's. It demanded kept rows that the operator had had deleted. | It is told of the answer. |
-| 22193 | The open bug of `RefilledHoleTest.orOneThatNoneHas`; its excuse was taken out again. After a restore of Kafka, a commit's marker was deleted while a write was open. `CommitScan` must take that for a hole. We first blamed the simulated backup, which lacked open writes, but mending only that changed nothing. | That deletion counts as damage. |
+| 22193 | The open bug of `RefilledHoleTest.deletedAbortedRecordsAreNoHoleAfterAnElectionThatNoOwnerHasSeen`; its excuse was taken out again. After a restore of Kafka, a commit's marker was deleted while a write was open. `CommitScan` must take that for a hole. We first blamed the simulated backup, which lacked open writes, but mending only that changed nothing. | That deletion counts as damage. |
 | 41654 | The simulator's. A takeover met a hole, and the simulated node did not try again as a real one does. | It does. |
 | 77861 | A table's first records came again just after its topic went back. The seed passed once the finishing of torn commits had been changed, and was not traced further. | |
 

@@ -59,7 +59,7 @@ Four edits went unnoticed, so four tests were added, which are marked with a sta
 | 253102 | `RecoveryTest.halfATransactionIsNotCommittedWhenTheRestIsLost` |
 | 60016 | `RestoreDetectorTest.aSecondRelayOfTheSameRunVouchesForNoMoreThanTheFirst` |
 | 227447 | `RecoveryTest.aWindowThatBeganAtTheOldestBatchKnowsWhenThatIsLost` |
-| 204582 | `RecoveryTest.evenARepeatIsAGapIfItsRelayFoundNoJournalAfterARestart` |
+| 204582 | `RecoveryTest.aRepeatedWriteIsAGapIfItsRelayFoundNoJournalAfterARestart` |
 | 4211051 | `GenerationTest.aLaneAtTheSamePositionOfAnEarlierHistoryIsWaitedFor` |
 | The six from 5101764 to 5274533 ([a commit inside a transaction](large-rows.md#a-transaction-that-takes-too-long)) | `RecoveryTest.aPartAfterALossIsNotContinuedByAReplayThatUsesAsManySeqs`\* |
 | 3115, 6054133 | `RecoveryTest.lostCheckpointsAreAnsweredAboveTheFurthestBatchOfTheHistory` |

@@ -107,7 +107,7 @@ An owner that dies just after its next transaction has opened would leave the sa
 
 Take a partition whose last commit ends at offset 4. Its owner records an intent, sends seven records, and dies before any answer. In one history five arrive, and a broker then restarts.
 In the other a new leader has first lost two offsets, and all seven arrive. With the abort marker both end at 10, after one election. Once all has expired, a successor finds the same start, end, leader epoch and checkpoints in both.
-Nothing that the owner records beforehand can differ, as a write cannot be made to depend on the leader's epoch. So `RefilledHoleTest.orOneThatNoneHas` stays marked. This is an argument, and no fix was tried.
+Nothing that the owner records beforehand can differ, as a write cannot be made to depend on the leader's epoch. So `RefilledHoleTest.deletedAbortedRecordsAreNoHoleAfterAnElectionThatNoOwnerHasSeen` stays marked. This is an argument, and no fix was tried.
 
 ## Why an expired part is sent again
 

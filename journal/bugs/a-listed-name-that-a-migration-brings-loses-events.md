@@ -13,4 +13,4 @@ At the start both tables failed, and then went live by themselves. The inserts o
 
 Rows in the log have no column numbers. A fix must show, before the relay reaches the migration, that none of the row's captured columns has the listed one's number.
 
-**Tests.** `RelationTest.rowsFromBeforeAListedColumnWasAddedPass` and `soDoThoseFromBeforeAnExcludedOneWasRenamed` are marked as known issues. `aColumnDoesNotPassUnderTheNameThatItHadBeforeItWasListed` holds what a fix must keep.
+**Tests.** `RelationTest.rowsFromBeforeAListedColumnWasAddedPass` and `rowsFromBeforeAnExcludedColumnWasRenamedPass` are marked as known issues. `aColumnDoesNotPassUnderTheNameThatItHadBeforeItWasListed` holds what a fix must keep.

@@ -10,4 +10,4 @@
 
 **Cost.** After a new epoch, and at each opening from then on, the first cut waits for that reading.
 
-**Test.** `NewEpochTest.thoseComeBeforeTheFirstCutOfTheNewEpoch` and `andHideNoRecordOfANeighbourThatStartsFirst`.
+**Test.** `NewEpochTest.uncountedRecordsOfTheLastEpochComeBeforeTheFirstCutOfTheNewOne` and `uncountedRecordsOfTheLastEpochHideNoRecordOfANeighbourThatStartsFirst`.

@@ -10,4 +10,4 @@
 
 **Cost.** A new partition is `pending` until those deletes are out. Its events are in `early`.
 
-**Test.** `FamilyBarrierTest.itWaitsForAPlainTableThatIsToLeaveTheTopic`.
+**Test.** `FamilyBarrierTest.aNewLeafWaitsForAPlainTableThatIsToLeaveTheTopic`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a partition fails until the config excludes it or names it, also if it had been live for years. One whose parent has an excluded name only for a moment gets a gap. Rows from before the attach were an included table's, and stay.
 
-**Test.** `ArrivalsIT.andIsNoLongerLoggedOnceOneIs`.
+**Test.** `ArrivalsIT.aPartitionIsNoLongerLoggedOnceAnExcludedTableIsAboveIt`.

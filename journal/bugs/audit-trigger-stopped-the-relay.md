@@ -10,7 +10,7 @@
 
 **Turned down.** Catching every error around the comment, as no request would be kept under such a trigger. A logged table, which a publication of all tables would send to its subscribers. A large object, which would fail the dumps of other roles.
 
-**Cost.** One more table. A crash or a failover empties it, so a waiting request is lost if the slot is lost as well (`KeptRequestsIT.oneOutlastsACrashAndTheSlot`).
+**Cost.** One more table. A crash or a failover empties it, so a waiting request is lost if the slot is lost as well (`KeptRequestsIT.aRequestOutlastsACrashAndTheSlot`).
 
 **Other DDL.** 0.4.0 had three more commands that such a trigger fails. If the comment with a new guard is refused, a sequence holds the guard, which is now a number. If that with new patterns is refused,
 an unlogged table holds them, and a sequence says so. After a crash the triggers then capture no new partition until a node connects. A table that cannot be published fails alone, with the error.

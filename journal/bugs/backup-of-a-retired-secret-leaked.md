@@ -17,7 +17,7 @@ A developer then closed three more ways:
 **Cost.** An unrelated new table with a column of such a name fails until it has a section. If its list has the first name, it lacks that column until the name has been listed and taken off again.
 With any exclusion in the config, a new table starts one round of marks later.
 
-**Still open.** A name that came and went within a gap is in no log, so nothing holds its copy back. `LateRelayIT.soItIsIfThatLogIsLost` shows it.
+**Still open.** A name that came and went within a gap is in no log, so nothing holds its copy back. `LateRelayIT.aBackupIsHeldBackByANameThatOnlyALostLogHad` shows it.
 No fix can go by the name: PostgreSQL overwrites it at the drop or the next rename, and keeps no record of where a table's rows came from. What is left is the same as after a plain drop beside an unrelated new table.
 So the only remedy is to hold back every table with no section that appeared in a gap in which an excluded column changed. That is possible, but was not built. It needs a stored hold for each such table, set before the coordinator judges it.
 Storing their columns' names as suspects instead would fail every later table that has an `id`.

@@ -14,4 +14,4 @@ After a restore, the originals are looked at before a backup starts, whichever t
 
 **Cost.** While a suspect is unsettled, an unrelated table that lists the same name and has a column of the suspect's name fails when it starts, as each does after the restore. It needs the same remedy.
 
-**Test.** `MovingExclusionsIT.soItDoesEachBackupOfIt`, `ExclusionReviewTest.itsNameHoldsABackupBackThoughItsOwnTableHasYetToBeLookedAt`, `WithholdingsTest.oneWithASuspectLeavesItToo`.
+**Test.** `MovingExclusionsIT.aColumnThatIsRenamedAsideWhileTheSourceIsReplacedFailsEachBackupOfItsTable`, `ExclusionReviewTest.itsNameHoldsABackupBackThoughItsOwnTableHasYetToBeLookedAt`, `WithholdingsTest.oneWithASuspectLeavesItToo`.

@@ -13,4 +13,4 @@ If they name a table that the catalog lacks, it leaves a receipt that no record 
 
 **Cost.** That search reads the three topics whole, once in a process's life. If a shard is far behind, the new table waits for it, and so does the relay if it meets the table first.
 
-**Test.** `CatalogGoesBackIT.soItDoesIfItsReceiptsGoBackWithIt`, `TopicsIT.aCatalogThatLacksATableWhichTheJournalStartsIsLost`.
+**Test.** `CatalogGoesBackIT.aCatalogThatHasLostItsEndAndItsReceiptsPlacesNoTableUntilItIsRebuilt`, `TopicsIT.aCatalogThatLacksATableWhichTheJournalStartsIsLost`.

@@ -10,4 +10,4 @@
 
 **Cost.** A fresh copy of a leaf waits while its family's catch-all is repaired.
 
-**Test.** `FamilyBarrierTest.alsoIfItWasAdmittedOnlyToPayADebt`.
+**Test.** `FamilyBarrierTest.aNewLeafWaitsForACatchAllThatWasAdmittedOnlyToPayADebt`.

@@ -9,6 +9,6 @@ after other tables' later changes, or never. For events there was also no search
 
 **Fix.** A partition whose head lies beyond the cut is searched at once if one of its lanes has a hole. For events, only a repair's truncate spares the search.
 
-**Test.** `HoleAtCutTest.aStaleOffsetHidesNoRecord` and `norIfAnotherLanesRecordLiesThere`.
+**Test.** `HoleAtCutTest.aStaleOffsetHidesNoRecord` and `aStaleOffsetHidesNoRecordThoughAnotherLanesRecordLiesThere`.
 
 **Cost.** With a real hole beyond the cut, each round reads the partition again until one reaches the hole.

@@ -10,4 +10,4 @@
 
 **Cost.** A second look, after a tear only.
 
-**Test.** `FinisherTest.oneThatEndsDuringTheLookLosesNoPart` and `norDoesOneThatBeginsBeforeTheCopy`.
+**Test.** `FinisherTest.aDenialThatEndsDuringTheLookLosesNoPart` and `aDenialThatBeginsBeforeTheCopyLosesNoPart`.

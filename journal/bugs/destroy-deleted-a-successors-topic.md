@@ -15,7 +15,7 @@ Such a topic is now left if a partition's oldest batch has a producer id that no
 
 **Cost.** A topic that was restored under another id while no node ran must be deleted by hand. So must one with no recorded id whose oldest records are from a producer id that has left no other trace. A topic with no recorded id and no records is still deleted, whoever made it.
 
-**Still open.** Nodes of the old pipeline that still run take a hidden successor's topic for their own, as records do not name their pipeline. `TopicsIT.soDoesARunningNode` shows it.
+**Still open.** Nodes of the old pipeline that still run take a hidden successor's topic for their own, as records do not name their pipeline. `TopicsIT.aRunningNodeLeavesATopicThatAHiddenPipelineHasMadeAgain` shows it.
 The same comparison of producer ids was tried in a node's review. It passed that test, and was undone:
 
 - It also refused a topic that was restored by replaying its own records, which nodes must accept. The test's record is just what such a copy writes.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `DestroyIT`. Its `soItIsUnderSuchANodeOnAnotherMachine` shows the open case, and is a known issue.
+**Test.** `DestroyIT`. Its `destroyIsRefusedUnderANodeOnAnotherMachineThatHasNoConnectionLeft` shows the open case, and is a known issue.

@@ -10,4 +10,4 @@
 
 **Cost.** It also exits 1 if the slot of that name really is another pipeline's.
 
-**Test.** `DestroyIT.itDoesNotSucceedWhileTheSlotRemainsInADatabaseThatWasRenamedAside`.
+**Test.** `DestroyIT.destroyDoesNotSucceedWhileTheSlotRemainsInADatabaseThatWasRenamedAside`.

@@ -10,4 +10,4 @@
 
 **Cost.** The connections of a node whose machine has died hold it up until the source has ended them.
 
-**Test.** `DestroyIT.orThoughOnlyTheCommandCannotReachIt`
+**Test.** `DestroyIT.destroyIsRefusedUnderRunningNodesThoughTheCommandCannotReachTheirBroker`

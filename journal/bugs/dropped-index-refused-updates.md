@@ -12,4 +12,4 @@
 
 **Cost.** `REPLICA IDENTITY USING INDEX` on a captured table fails while another transaction holds its publication, and must be tried again.
 
-**Test.** `OverlappingDdlIT.soCanOneThatLosesItsIndexAfterItsPublicationWasBusy`.
+**Test.** `OverlappingDdlIT.aTableThatLosesItsIndexAfterItsPublicationWasBusyCanStillBeUpdated`.

@@ -34,4 +34,4 @@ An outage that the relay's process outlives still heals, as does an expiry besid
 
 **What is left.** A node cannot vouch for an append that got no answer, or for a relay that it never heard of. It misses a restore that takes only those.
 
-**Test.** `DroppedSlotIT`, `JournalGoesBackIT`, and `RestoreDetectorTest.butItHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack`. The simulator never joins a restore of Kafka with a lost slot.
+**Test.** `DroppedSlotIT`, `JournalGoesBackIT`, and `RestoreDetectorTest.aLostSlotHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack`. The simulator never joins a restore of Kafka with a lost slot.

@@ -8,4 +8,4 @@
 
 **Cost.** A config with such an address needs that key.
 
-**Test.** `LocalUserAccessIT.itOpensToTheNetworkOnlyIfTheConfigSaysSo`.
+**Test.** `LocalUserAccessIT.theBrokerOpensToTheNetworkOnlyIfTheConfigSaysSo`.

@@ -10,4 +10,4 @@
 
 **Cost.** A schema with another empty partitioned table that the role has a grant on stays closed, so the new partition fails until someone grants it. That [went too far](subpartitions-of-two-tables-in-a-new-schema.md) for parts of other captured tables.
 
-**Test.** `PartitionGrantsIT.anUnrelatedTableWithNoPartitionYetDoes` and `norDoesThatParentsEmptySibling`.
+**Test.** `PartitionGrantsIT.anUnrelatedTableWithNoPartitionYetDoes` and `anEmptySiblingOfAPartitionsParentDoesNotKeepItsSchemaClosed`.

@@ -12,4 +12,4 @@
 **Cost.** One more record in `schemas` for each such lane. The client of 0.4.0 keeps only a name's latest last report, so after a kept table that record has `first_seq` 1.
 That client then still finds the kept rows, but not the kept table's `error`.
 
-**Test.** `HolesTest.oneThatFailedBeforeItsStartLeavesItsOwnGapInALastReport`, and the two after it.
+**Test.** `HolesTest.aTableThatFailedBeforeItsStartLeavesItsOwnGapInALastReport`, and the two after it.

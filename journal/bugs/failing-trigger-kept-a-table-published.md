@@ -12,4 +12,4 @@
 
 **Still open.** The trigger is `ENABLE ALWAYS`, or the administrator may not change that setting.
 
-**Test.** `KeptRequestsIT.anExcludedTableLeavesThePublicationAllTheSame` and `AuditTriggersIT.itLeavesIfThatTriggerCanBeKeptFromFiring`, with `andANewTableJoinsIt`. `soItDoesIfThatTriggerAlwaysFires` is marked.
+**Test.** `KeptRequestsIT.anExcludedTableLeavesThePublicationAllTheSame` and `AuditTriggersIT.aTableLeavesThePublicationIfAFailingTriggerCanBeKeptFromFiring`, with `aNewTableJoinsThePublicationIfAFailingTriggerCanBeKeptFromFiring`. `aNewTableJoinsThePublicationThoughAFailingTriggerAlwaysFires` is marked.

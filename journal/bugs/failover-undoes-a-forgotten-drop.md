@@ -10,4 +10,4 @@
 
 **Not tried.** The merger could reopen the lanes whose last reports lie above the fork. It would have to read them from `schemas`, though, and its output must follow from the journal alone.
 
-**Test.** `UndoneDropTest.soDoesAForgottenOne`, marked as a known issue.
+**Test.** `UndoneDropTest.aForgottenTableAnnouncesTheGap`, marked as a known issue.

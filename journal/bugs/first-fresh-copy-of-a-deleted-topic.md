@@ -15,4 +15,4 @@ A merger also notices an idle table's topic that was made again, as a `debezium`
 
 **Left.** If no node runs, the command says so and exits 1, and must be run again once the table has failed.
 
-**Test.** `EmptyingIT.oneFreshCopyCuresADeletedTopicThatNoNodeHasMissed` and `RefilledHoleTest.orAtItsTopicBeingMadeAgain`.
+**Test.** `EmptyingIT.oneFreshCopyCuresADeletedTopicThatNoNodeHasMissed` and `RefilledHoleTest.aRunningOwnerEndsWhenItsTopicIsMadeAgain`.

@@ -18,4 +18,4 @@ An earlier release left no such record, so `upgrade` now makes the search.
 
 Taking a catalog that was never compared for whole was turned down too. `TopicsIT.aCatalogThatLacksATableWhichTheJournalStartsIsLost` differs from that case only in what the journal holds.
 
-**Test.** `FirstPlacementIT.norOnceAnotherProcessHasPlacedATable` and `norAfterAnUpgrade`. `itDoesNotWaitForAShardsBacklog` and `norOnceTheCatalogHasANewLeader` are expected to fail. The first of those was once unmarked with an easier case, which a review rejected.
+**Test.** `FirstPlacementIT.placingAPartitionWaitsForNoBacklogOnceAnotherProcessHasPlacedATable` and `placingAPartitionWaitsForNoBacklogAfterAnUpgrade`. `placingAPartitionDoesNotWaitForAShardsBacklog` and `placingAPartitionWaitsForNoBacklogOnceTheCatalogHasANewLeader` are expected to fail. The first of those was once unmarked with an easier case, which a review rejected.

@@ -16,4 +16,4 @@ That first counted only roles with `LOGIN`, and the test's role was given that, 
 
 **What remains.** A role that has lost its membership since it forged. Its messages are byte for byte those of the old triggers, and the catalog keeps no former memberships. So only a stop or a gap at every such upgrade would cover it.
 
-**Test.** `InstallationUpgradeIT.butNotOneThatAReaderOfTheSecretHasForged`. `norOneThatAFormerReaderHas` is marked.
+**Test.** `InstallationUpgradeIT.aMarkWithoutAKeyThatAReaderOfTheSecretHasForgedDoesNotCount`. `aMarkWithoutAKeyThatAFormerReaderOfTheSecretHasForgedDoesNotCount` is marked.

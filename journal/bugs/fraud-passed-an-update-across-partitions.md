@@ -12,4 +12,4 @@
 
 **Cost.** Plain inserts and deletes from 500 up to 1,000 are held too.
 
-**Test.** `VerdictTest.soIsWhatMayBeHalfOfALargeUpdate`. Its case of 900 in one lane had expected `pass`.
+**Test.** `VerdictTest.whatMayBeHalfOfALargeUpdateIsHeld`. Its case of 900 in one lane had expected `pass`.

@@ -10,4 +10,4 @@
 
 **Still open.** An administrator who is no superuser has only `ALTER TABLE`, and its lock.
 
-**Test.** `OtherPublicationsIT.writersGoOnWhileAClashIsUncommitted` and `soTheyDoIfItsColumnsLackThePrimaryKey`. `PlainAdministratorIT.norDoesAnUncommittedClash` is expected to fail.
+**Test.** `OtherPublicationsIT.writersGoOnWhileAClashIsUncommitted` and `writersGoOnWhileAClashWhoseColumnsLackThePrimaryKeyIsUncommitted`. `PlainAdministratorIT.anUncommittedClashHoldsNoWriterUp` is expected to fail.

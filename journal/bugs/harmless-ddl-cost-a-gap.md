@@ -15,4 +15,4 @@
 - After a right has gone and come back, the gap lasts until a node has seen that, and not only until the `GRANT`. What is written in between must stay out in any case.
   `GRANT` does not name its tables, so each one would have to search all that are published. A node may also have unpublished the table by then, and to take it in again would shut its writers out at the commit.
 
-**Test.** `TamperingIT.aNewOwnerOfThePublicationCostsNoEvent` and `UnlockedArrivalsIT.aRevokeCostsAnotherTableThatIsDroppedNoEvent`. `TamperingIT.norDoesAHarmlessChangeToATrigger` is marked, and a grant that comes back is [a limit](../limits.md).
+**Test.** `TamperingIT.aNewOwnerOfThePublicationCostsNoEvent` and `UnlockedArrivalsIT.aRevokeCostsAnotherTableThatIsDroppedNoEvent`. `TamperingIT.aHarmlessChangeToATriggerCostsNoEvent` is marked, and a grant that comes back is [a limit](../limits.md).

@@ -10,4 +10,4 @@
 
 **Cost.** After a restore of Kafka, the first relay reads each shard's backlog backwards, a batch for each request, before the halt comes.
 
-**Test.** `RestoreDetectorTest.alsoUnderAThousand`, unmarked and unchanged.
+**Test.** `RestoreDetectorTest.theHeadIsFoundUnderAThousandLateBatches`, unmarked and unchanged.

@@ -17,4 +17,4 @@ No rule on offsets can do better. Two lost offsets and five aborted records leav
 
 **Cost.** One more commit in a takeover that finds a hole. No format changes.
 
-**Test.** `RefilledHoleTest`, whose `soIsOneThatNoOwnerHasSeen` shows the open case, and `PartitionGoesBackIT.nothingIsCommittedOnTopOfAHoleAndNothingTwice`.
+**Test.** `RefilledHoleTest`, whose `aHoleThatNoOwnerHasSeenIsKnownToTheNext` shows the open case, and `PartitionGoesBackIT.nothingIsCommittedOnTopOfAHoleAndNothingTwice`.

@@ -14,4 +14,4 @@
 
 **Still open.** `PREPARE TRANSACTION` fires the trigger too, and nothing runs at `COMMIT PREPARED`.
 
-**Test.** `UnlockedArrivalsIT.aNewColumnMayGetItsGrantAfterImmediateConstraints`, `ArrivalsIT.alsoIfItsTransactionHasMadeItsConstraintsImmediate` and `OverlappingDdlIT.soItIsIfItsTransactionThenMakesItsConstraintsImmediate`.
+**Test.** `UnlockedArrivalsIT.aNewColumnMayGetItsGrantAfterImmediateConstraints`, `ArrivalsIT.aNewTablesSchemaCountsAsItStandsThoughItsTransactionHasMadeItsConstraintsImmediate` and `OverlappingDdlIT.aNewLabelIsAnnouncedWithTheFinalColumnsThoughItsTransactionMakesItsConstraintsImmediate`.

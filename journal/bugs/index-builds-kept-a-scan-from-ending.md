@@ -20,7 +20,7 @@ To notice the wait in time, the reader reads a megabyte at a time, and a thread 
 
 **What is left.** A scan still starts over at each `REINDEX TABLE CONCURRENTLY` of its own table, whose new TOAST index could lack values that it sees. So does one that cannot be cut by `ctid`, and any single read of a range that outlasts the time between two builds.
 
-**Test.** `GivingWayIT.theScanThatFollowsLetsLaterBuildsPassAndKeepsItsRows` passes, and `soItDoesWithARebuildOfItsOwnTable` is expected to fail.
+**Test.** `GivingWayIT.theScanThatFollowsLetsLaterBuildsPassAndKeepsItsRows` passes, and `theScanThatFollowsKeepsItsRowsThroughARebuildOfItsOwnTable` is expected to fail.
 
 An independent tester (a model) found that a renewal for another table's build also let such a rebuild pass, while that waited for someone else. The read then failed with "missing chunk", and the scan started over.
 No snapshot is renewed now while that rebuild waits for anybody. Without that, `GivingWayIT.anotherBuildLetsNoSuchRebuildPass` fails, as the scan outlives the other build.

@@ -21,4 +21,4 @@ kept such an array, and the node ran out of memory. And a dead relay's parts hel
 
 Under a hosted cap such a change is now parked, so its table needs `resnapshot --fresh` where it healed by a gap. `HostedKafkaIT` runs that command now. `SlowLinkIT` joins the parts, so no single record of it outlasts the time-out any more.
 
-**Test.** `SizeLimitsIT.theJournalTakesABatchOverTheBrokersLimit` and `andOneOverItsOwn`, which replace two that demanded the refusal. `BatchPartsTest`.
+**Test.** `SizeLimitsIT.theJournalTakesABatchOverTheBrokersLimit` and `theJournalTakesABatchOverItsOwnLimit`, which replace two that demanded the refusal. `BatchPartsTest`.

@@ -13,4 +13,4 @@ A merger allows 10 MiB more than a relay. Nodes whose heaps differ by under 56 M
 
 **Cost.** If the large node is gone, that shard waits and `status` names the heap that it needs, even in a format in which the change would have fitted.
 
-**Test.** `LargeRowsIT.oneThatALargeRelayHasPassedLeavesASmallMerger`.
+**Test.** `LargeRowsIT.anUpdateThatALargeRelayHasPassedLeavesASmallMerger`.

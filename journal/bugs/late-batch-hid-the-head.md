@@ -15,4 +15,4 @@ For the same reason, a merger that already has entries of the present run ignore
 
 **Cost.** None.
 
-**Test.** `RestoreDetectorTest.norIsALateBatchThatHidesTheHead`, `SequencerTest.aGapLeavesOutWhatTheSlotVouchesFor` and `norDoesItReachBackForALateWriteThatWasPassedOver`.
+**Test.** `RestoreDetectorTest.aLateBatchThatHidesTheHeadIsNoGapAfterARestart`, `SequencerTest.aGapLeavesOutWhatTheSlotVouchesFor` and `aGapDoesNotReachBackForALateWriteThatWasPassedOver`.

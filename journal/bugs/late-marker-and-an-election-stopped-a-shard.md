@@ -14,4 +14,4 @@ If Kafka has lost just that transaction's checkpoint instead, the same is right:
 **Still open.** A write has no intent if it is its partition's first, or follows an expired marker, so the shard still stops there. It does too if two late markers lie in one write.
 Going by the hash alone would close those, but would also go on from checkpoints that have lost many commits, whose reports and schemas would come again. No time was left to leave those out too, and a late marker can repeat one as well.
 
-**Test.** `TornCommitIT.anElectionAfterALateMarkerStopsNoShard`. `notEvenAtAPartitionsFirstWrite` and `aSchemaThatALateMarkerHasCommittedComesOnce` are marked.
+**Test.** `TornCommitIT.anElectionAfterALateMarkerStopsNoShard`. `anElectionAfterALateMarkerAtAPartitionsFirstWriteStopsNoShard` and `aSchemaThatALateMarkerHasCommittedComesOnce` are marked.

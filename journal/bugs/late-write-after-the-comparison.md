@@ -12,4 +12,4 @@ batches would also have trusted a head of that run.
 
 **Cost.** None.
 
-**Tests.** `RestoreDetectorTest.whatLandsAfterTheComparisonIsNotVouchedForOnceTheLogHasExpired` and `norIsItIfTheHeadIsOfTheNewRun`.
+**Tests.** `RestoreDetectorTest.whatLandsAfterTheComparisonIsNotVouchedForOnceTheLogHasExpired` and `whatLandsAfterTheComparisonIsNotVouchedForIfTheHeadIsOfTheNewRun`.

@@ -8,4 +8,4 @@
 
 **No fix was tried,** as it was found too late to test one.
 
-**Test.** `KeptRowsTest.itIsNotRetiredInSilenceIfThoseDeletesFail`, marked as a known issue. It has the retirement, and not the wait.
+**Test.** `KeptRowsTest.aLeftOutTableIsNotRetiredInSilenceIfItsDeletesFail`, marked as a known issue. It has the retirement, and not the wait.

@@ -14,4 +14,4 @@ Journal from before 0.5.0 is replayed as it was. `status --wait-live`, which loo
 **Cost.** If a table is truncated and is left out before its repair ends, the rows that the repair has emitted since are deleted too.
 
 **Test.** `KeptRowsTest.aTableThatIsLeftOutStillGetsTheDeletesThatItOwes`. `itOwesNoneForAKeptDrop` and `norForARenameThatFollowsItsRetirementOrARestore` have the rows that must stay.
-`IncompleteOutputIT.alsoIfItHasSinceBeenLeftOut` has the wait.
+`IncompleteOutputIT.waitLiveWaitsForTheDeletesOfADroppedTableThatHasSinceBeenLeftOut` has the wait.

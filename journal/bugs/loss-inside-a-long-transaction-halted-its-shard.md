@@ -10,4 +10,4 @@
 
 **Cost.** Those places are longer by the names of the damaged tables.
 
-**Test.** `HolesTest.itStopsNoShardThatIsTakenOverInsideALongTransaction`, unmarked and unchanged, and `andThatShardsNextOwnersReportTheLoss`.
+**Test.** `HolesTest.aHoleInEarlyStopsNoShardThatIsTakenOverInsideALongTransaction`, unmarked and unchanged, and `theNextOwnersReportAHoleThatWasFoundInsideALongTransaction`.

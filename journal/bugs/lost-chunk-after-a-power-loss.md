@@ -17,4 +17,4 @@ A reviewer saw that our first fix left `debezium` sinks wrong, as their deletes 
 
 **Cost.** Deleting `_staging` or `_chunks` in mid-copy, or the loss of both brokers that hold a chunk, costs a command and a copy of that table. Neither is a fault that is promised to heal.
 
-**Test.** `LostChunkTest.oneThatIsLostWithItsCommittedRecordsGivesTheirSeqsToNoOtherRows`. The tests that expected healing now see the stop, run the command, and demand the same rows.
+**Test.** `LostChunkTest.aChunkThatIsLostWithItsCommittedRecordsGivesTheirSeqsToNoOtherRows`. The tests that expected healing now see the stop, run the command, and demand the same rows.

@@ -17,4 +17,4 @@ We turned two others down. A replay that goes on without the chunk cannot know w
 
 **Cost.** One more checkpoint where a long transaction follows a chunk. If a relay dies between a high mark and its commit, that shard's output waits for the next relay.
 
-**Test.** `UnsavedChunkTest.itsLossStopsNoShard`, unmarked and unchanged, and `norItsTable`. The other two kinds have `LostChunkTest.oneWhoseTransactionEndsInALaterBatchStopsOnlyItsTable` and `LongWindowTest.itIsNotNeededAgainForACommittedChunk`. All four failed without the fix.
+**Test.** `UnsavedChunkTest.theLossOfAnUnsavedChunkStopsNoShard`, unmarked and unchanged, and `theLossOfAnUnsavedChunkDoesNotStopItsTable`. The other two kinds have `LostChunkTest.aLostChunkWhoseTransactionEndsInALaterBatchStopsOnlyItsTable` and `LongWindowTest.anArchiveIsNotNeededAgainForACommittedChunk`. All four failed without the fix.

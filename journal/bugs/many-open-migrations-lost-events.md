@@ -10,4 +10,4 @@
 
 **Still open.** An administrator who is no superuser has only the command. More spares would move the limit, and not end it.
 
-**Test.** `UnlockedArrivalsIT`: `anyNumberOfOpenTransactionsMayMakeTables`, `andFillThemAndDropThem` and `theLastSpareStaysEmptyWhileAnotherIsFree`. The first one's namesake in `PlainAdministratorIT` is marked.
+**Test.** `UnlockedArrivalsIT`: `anyNumberOfOpenTransactionsMayMakeTables`, `anyNumberOfOpenTransactionsMayMakeFillAndDropTables` and `theLastSpareStaysEmptyWhileAnotherIsFree`. The first one's namesake in `PlainAdministratorIT` is marked.

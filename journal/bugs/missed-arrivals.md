@@ -16,4 +16,4 @@ And a partition that left an excluded table and rejoined it in one transaction l
 
 **Cost.** A partition that comes in with rows has a gap up to its arrival, as its name has not changed. In a pipeline with `exclude_columns`, a table with no gate whose past the snapshot lacks waits for `allow`.
 
-**Test.** `ArrivalsIT`, from `soItIsUnderASnapshotThatLacksAnothersCommand` to `aTableThatIsMadeWhileThePatternsAreLostIsAGap`.
+**Test.** `ArrivalsIT`, from `aTableIsLoggedUnderASnapshotThatLacksAnothersCommand` to `aTableThatIsMadeWhileThePatternsAreLostIsAGap`.

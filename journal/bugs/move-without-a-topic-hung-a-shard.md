@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `OutputIT.norDoesTheMissingTopicOfAPlacementThatItsTableIsLeaving`.
+**Test.** `OutputIT.theMissingTopicOfAPlacementThatItsTableIsLeavingDoesNotStopItsShard`.

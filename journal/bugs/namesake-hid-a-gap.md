@@ -10,4 +10,4 @@
 
 **Cost.** None. The fix is in the client, so that of 0.4.0 still misses such a gap.
 
-**Test.** `EventsTest.aNamesakeHidesNoGapOfAForgottenTable` and `EventsTest.norDoesThatTablesGapOfAFormerHistoryHideTheNamesakes`.
+**Test.** `EventsTest.aNamesakeHidesNoGapOfAForgottenTable` and `EventsTest.aForgottenTablesGapOfAFormerHistoryHidesNoGapOfItsNamesake`.

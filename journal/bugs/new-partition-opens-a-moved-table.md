@@ -11,4 +11,4 @@ In two transactions, the schema stays closed.
 
 **Cost.** The new partition fails until someone grants the schema, as it does after two transactions.
 
-**Test.** `PartitionGrantsIT.soDoesATableThatTheSameTransactionHasMovedThere`, and the one after it.
+**Test.** `PartitionGrantsIT.aTableThatTheSameTransactionHasMovedIntoASchemaKeepsItClosed`, and the one after it.

@@ -8,4 +8,4 @@
 
 **Fix.** It is made by the replication command, which has none.
 
-**Test.** `NewSlotIT.itsMakingHoldsUpNoIndexBuild`.
+**Test.** `NewSlotIT.theMakingOfASlotHoldsUpNoIndexBuild`.

@@ -8,4 +8,4 @@
 
 **Tried.** Nothing more. To take it for a move could leave wrong rows.
 
-**Test.** `NeedlessCopiesIT.soDoesOneWithNoToastTableThatIsMoved`.
+**Test.** `NeedlessCopiesIT.aChildWithNoToastTableThatLeavesItsParentAndIsMovedIsNotCopiedAgain`.

@@ -10,7 +10,7 @@
 
 **Cost.** Nothing in a UTF-8 database. Elsewhere PostgreSQL logs an error at each look at a table that has failed in this way. A table whose own name cannot be converted counts as excluded.
 
-**Test.** `ValuesIT.soDoesSuchAName`.
+**Test.** `ValuesIT.aNameThatUtf8LacksFailsOnlyItsTable`.
 
 **Turned down.** An SQL function that escapes each name: `check` must work before the set-up, and every query would have to remember it.
 

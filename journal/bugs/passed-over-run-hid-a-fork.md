@@ -15,4 +15,4 @@ with all that they said of a fork. If the source restarted just then, the third 
 
 **Cost.** An optional field in checkpoints. A batch that is held up over two restarts can widen the gap of a third, or cause one.
 
-**Test.** `SequencerTest.aRunThatEndedBelowTheCursorIsNotForgotten`, `norIsOneThatEndedAtIt`, and `LostFailoverTest.aSuccessorHeedsAForkThatOnlyARepeatHasNamed`.
+**Test.** `SequencerTest.aRunThatEndedBelowTheCursorIsNotForgotten`, `aRunThatEndedAtTheCursorIsNotForgotten`, and `LostFailoverTest.aSuccessorHeedsAForkThatOnlyARepeatHasNamed`.

@@ -10,4 +10,4 @@
 
 **Cost.** If another transaction is altering the partition, it is now the commit that fails, and not the command.
 
-**Test.** `ArrivalsIT.oneThatJoinsItOnlyWithinATransactionLosesNoChange`.
+**Test.** `ArrivalsIT.aPartitionThatJoinsAnExcludedTableOnlyWithinATransactionLosesNoChange`.

@@ -13,6 +13,6 @@ If its records expired and the broker restarted, the table failed.
 
 **Cost.** One small write after each commit that has output. It runs while the coordinator completes that commit, which is a replicated write too. It was not timed.
 
-**Test.** `TornCommitIT.aDeathBeforeATransactionsFirstWriteWaitsForNoDenial` and `andLetsTheLastCommitExpire`.
+**Test.** `TornCommitIT.aDeathBeforeATransactionsFirstWriteWaitsForNoDenial` and `aDeathBeforeATransactionsFirstWriteLetsTheLastCommitExpire`.
 
 **Wrong guess.** Seed 56106 of 4012d3a0 finished a commit that was not torn, and looked akin. There the simulator had restored Kafka but kept a manifest from after the backup, which real checkpoints cannot do.

@@ -10,4 +10,4 @@
 
 **Cost.** That migration would have worked without Tidemark. Neither transaction can see the other's rows, so neither can publish or announce the table.
 
-**Test.** `UnlockedArrivalsIT.butNoRowLeavesASchemaThatIsClosedBesideOne`. `aSchemaMayBeSwappedInBesideAPreparedTransaction` is marked for the refusal.
+**Test.** `UnlockedArrivalsIT.noRowLeavesASchemaThatIsClosedBesideAPreparedTransaction`. `aSchemaMayBeSwappedInBesideAPreparedTransaction` is marked for the refusal.

@@ -11,4 +11,4 @@ A first attempt compared the relations of the two placements, and changed nothin
 
 **Cost.** Such a topic needs `--keep`, as any other that has an ended table's records does.
 
-**Test.** `PurgeAfterMigrationsIT.aDroppedTablesTopicIsNamedThoughANamesakeHasWidenedIt` and `orHasOnlyTakenItsLanes`.
+**Test.** `PurgeAfterMigrationsIT.aDroppedTablesTopicIsNamedThoughANamesakeHasWidenedIt` and `aDroppedTablesTopicIsNamedThoughANamesakeHasOnlyTakenItsLanes`.

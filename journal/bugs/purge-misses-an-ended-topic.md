@@ -20,4 +20,4 @@ A rename and an exclusion in one stop look like a drop, so the coordinator now r
 
 A fix needs each lane's last record to say what it withheld, which is a change of format.
 
-**Test.** `FormerColumnsTest`, whose two marked cases show what is open. `PurgeAfterMigrationsIT.soAreTheyInATopicThatEndedBeforeTheColumnWasRenamed` and `aDroppedPartitionKeepsItsRowsUntilTheOperatorDeletesThem`.
+**Test.** `FormerColumnsTest`, whose two marked cases show what is open. `PurgeAfterMigrationsIT.theValuesAreFoundInATopicThatEndedBeforeTheColumnWasRenamed` and `aDroppedPartitionKeepsItsRowsUntilTheOperatorDeletesThem`.

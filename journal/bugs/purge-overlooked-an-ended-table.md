@@ -12,4 +12,4 @@
 
 **Test.** `PurgeAfterMigrationsIT.aDroppedTablesTopicIsNamedThoughAnotherHasAlwaysExcludedThatName`.
 
-**Our first fix went too far.** Another tester purged a table and then dropped it. The next `purge` named it, and cut `early` for nothing, as it went by every column that the table ever had. Only records that are left now count (`butNotIfItWasPurgedBeforeItsDrop`). We saw only the tester's script fail.
+**Our first fix went too far.** Another tester purged a table and then dropped it. The next `purge` named it, and cut `early` for nothing, as it went by every column that the table ever had. Only records that are left now count (`aDroppedTablesTopicIsNotNamedIfItWasPurgedBeforeItsDrop`). We saw only the tester's script fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `PurgeOfRemainsIT.soDoesThatOfATableWhichHasMovedFromATopicThatIsGone`.
+**Test.** `PurgeOfRemainsIT.theBlobOfATableThatHasMovedFromADeletedTopicOutlastsThePurgeOfAnotherTable`.

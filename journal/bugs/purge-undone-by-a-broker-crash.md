@@ -17,4 +17,4 @@ One that finds nothing now waits too, and then looks again.
 
 **Limit.** No request shows that a broker has saved, so the wait trusts its timer, with 2 s to spare.
 
-**Test.** `PurgeIT.theValuesStayGoneAfterABrokerCrash` and `soTheyDoIfThePurgeWasInterruptedAndRunAgain`. A crash during the wait has no test.
+**Test.** `PurgeIT.theValuesStayGoneAfterABrokerCrash` and `theValuesStayGoneIfThePurgeWasInterruptedAndRunAgain`. A crash during the wait has no test.

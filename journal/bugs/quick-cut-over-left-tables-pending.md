@@ -11,4 +11,4 @@ It compared a remembered identity and never used that connection again, so it ne
 
 **Cost.** If the coordinator is first, that error shows until the relay has met the new server.
 
-**Test.** `PatientReconcilerTest.norOnASessionToADatabaseThatTheRelayHasLeft`.
+**Test.** `PatientReconcilerTest.aStartDoesNotWaitOnASessionToADatabaseThatTheRelayHasLeft`.

@@ -24,4 +24,4 @@ A schema's rename and `CREATE CAST` end reads that are under way.
 
 **Still open.** On a standby, DDL that is replayed whole between a query's last look and its planning is not noticed. No test reaches that instant.
 
-**Test.** `OwnersCodeIT`, `HugeRowIT.soItDoesWithoutALookIfThatWouldRunItsOwnersFunction`.
+**Test.** `OwnersCodeIT`, `HugeRowIT.checkLeavesATableAloneWithoutALookIfThatWouldRunItsOwnersFunction`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `SeemingLossTest.oneWithOtherPartitionsIsNoOtherPipeline`.
+**Test.** `SeemingLossTest.aProgressTopicThatWasMadeAgainWithOtherPartitionsIsNoOtherPipeline`.

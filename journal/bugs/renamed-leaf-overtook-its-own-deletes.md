@@ -12,4 +12,4 @@ We did not let a start take over an asking lane's rows: the question would outla
 
 **Cost.** If the former name asks, the new one is `pending` until the answer.
 
-**Test.** `FamilyBarrierTest.oneWithADebtWaitsOnlyForThatOfItsFormerName`
+**Test.** `FamilyBarrierTest.aLeafWithADebtWaitsOnlyForTheDebtOfItsFormerName`

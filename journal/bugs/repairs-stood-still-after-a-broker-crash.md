@@ -28,8 +28,8 @@ For the same reason a scan held its snapshot for as long as its merger lagged. I
 
 **Cost.** The pieces of such a scan are read again, as they were before 0948567d. A lag that stays above 30 s delays a scan by that lag for each doubling.
 
-**Tests.** `CopyingTest.aScanStartsOverIfItsWindowIsGivenUpUnderIt` and `soItDoesIfItsPlannerHasNeverSeenThatWindow`. Both made no progress without the fix.
-`aScanHoldsNoSnapshotThroughItsMergersBacklog` and `yetItOutlastsALagThatNeverEnds` are for the lag.
+**Tests.** `CopyingTest.aScanStartsOverIfItsWindowIsGivenUpUnderIt` and `aScanStartsOverIfAWindowThatItsPlannerHasNeverSeenIsGivenUp`. Both made no progress without the fix.
+`aScanHoldsNoSnapshotThroughItsMergersBacklog` and `aScanOutlastsALagThatNeverEnds` are for the lag.
 
 **Not repeated on real processes.** Six kills of a lone broker under several scans did not bring it about on the build before the fix, nor did a tester's cut between a merger and its mail.
 So one more pass of `ShortTrialIT` after the fix proves little, and the evidence is the mail of the two failed runs.

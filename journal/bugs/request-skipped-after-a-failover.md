@@ -10,4 +10,4 @@
 
 **Cost.** Such a relay opens one more connection for a moment. If only some shards pass over the log, the others get the request twice.
 
-**Test.** `RequestsInAGapIT.andTheStartOfANewEpoch` and `RestoreDetectorTest.theRequestsThatItPassesOverAreLoggedAgain`.
+**Test.** `RequestsInAGapIT.aRequestThatWaitsForANodeOutlastsTheStartOfANewEpoch` and `RestoreDetectorTest.theRequestsThatItPassesOverAreLoggedAgain`.

@@ -10,4 +10,4 @@
 
 **Cost.** A run that is cut short, also the coordinator's own, is made again a minute later than before.
 
-**Test.** `LateCommandsTest.norAnyOtherRunUntilThatHasStoodStillForAMinute`.
+**Test.** `LateCommandsTest.aRestarterOvertakesNoOtherRunUntilThatHasStoodStillForAMinute`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more look in that case.
 
-**Test.** `RestoreWitnessTest.alsoIfTheRestoreFallsBetweenTheRequestsOfOneLook`.
+**Test.** `RestoreWitnessTest.aFormerRelayHaltsIfTheRestoreFallsBetweenTheRequestsOfOneLook`.

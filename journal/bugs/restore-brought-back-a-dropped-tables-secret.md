@@ -27,4 +27,4 @@ Once every table has a gate, a pipeline with no list has no exclusions again.
 | A namesake was made and renamed in one transaction, which removed the record unread. | A first gate recalls the record of its last name. |
 | After a new epoch the pipeline had exclusions for ever, so tables from a gap waited. | The records count only until every table has a gate, and again in the next epoch. |
 
-**Test.** `EndedGatesTest`, `UndoneDropOfSecretsIT`, `NewTablesTest.andANewEpochToo`.
+**Test.** `EndedGatesTest`, `UndoneDropOfSecretsIT`, `NewTablesTest.aSecretsNewNameOutlastsItsLastPartitionAndANewEpoch`.

@@ -16,7 +16,7 @@ A first version sent a record that was held back inside a transaction as the las
 
 **Test.** `OtherHistoryTest`, `WentBackIT` and the simulator.
 
-**With the slot gone too,** [its copy in the database](replaced-slot-was-forgotten.md) is the witness. `WentBackIT.norDoesOneWhoseSlotIsGone` shows that.
+**With the slot gone too,** [its copy in the database](replaced-slot-was-forgotten.md) is the witness. `WentBackIT.aRestoredKafkaWhoseSlotIsGoneGivesNoSeqToOtherContent` shows that.
 
 **What leaves no sign.** The simulator found that a copy of Kafka which is younger than the last confirmation does not. The same records are then made again, unless the catalog, the journal or the slot is lost as well.
 If the slot is dropped by hand, the last confirmation that counts is the last that a heartbeat saw.

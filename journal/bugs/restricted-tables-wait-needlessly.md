@@ -18,4 +18,4 @@ The leaks came from trusting a sight after `new-epoch`, which still voids them. 
 The oracle excused such a wait after any loss in 0.6.0, and then only after an expiry or a failed trigger. It now also does after a lost journal, and after `new-epoch` while its own or another gate is shut or another waits. A first form excused every wait in a later epoch. A review rejected that, as it hid the second cause, for which a seed can fail.
 In seed 70099 an expired log had shut the gates, and two tables swapped names before the coordinator had opened them. Their gaps were announced, and the oracle allows that too.
 
-**Test.** `NeedlessWaitsTest` has the first two. `aFirstTableOutlastsARestartOfTheSource` and `andItsSecretStaysOutUnderAnotherName` failed without the fix, and the second cause is marked.
+**Test.** `NeedlessWaitsTest` has the first two. `aFirstTableOutlastsARestartOfTheSource` and `aFirstTablesSecretStaysOutUnderAnotherNameAfterARestartOfTheSource` failed without the fix, and the second cause is marked.

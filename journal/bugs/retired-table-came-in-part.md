@@ -12,5 +12,5 @@ A lane whose shard reports the retirement only later gets its `truncate` at the 
 
 **Cost.** That `truncate` is no record of the topic, and has the lane's last `seq`.
 
-**Test.** `SeemingLossTest.soTheyDoIfItHasSeveralLanes`.
-`alsoIfOneShardHasYetToReportTheRetirement` has the late report.
+**Test.** `SeemingLossTest.aRetiredTablesRowsComeWholeOrNotAtAllFromSeveralLanes`.
+`aRetiredTablesRowsComeWholeOrNotAtAllWhileOneShardHasYetToReportTheRetirement` has the late report.

@@ -13,4 +13,4 @@
 **Still open.** A transaction that needs the trigger cannot alter that one table: it has altered a type, a schema's name or an extension, or a table on which the role has only some columns.
 Only a table can have a deferred trigger, and an event trigger is not told in advance which table a command names. A temporary table or a held cursor would make `PREPARE TRANSACTION` fail instead.
 
-**Test.** `ColumnGrantsIT.aRevokeFromAnotherRoleLetsALoopAlterEveryTable`. `soDoesOneFromTidemarksRole` is expected to fail.
+**Test.** `ColumnGrantsIT.aRevokeFromAnotherRoleLetsALoopAlterEveryTable`. `aRevokeFromTidemarksRoleLetsALoopAlterEveryTable` is expected to fail.

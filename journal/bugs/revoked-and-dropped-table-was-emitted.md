@@ -21,5 +21,5 @@ but it made a [common migration hold writers up](regranting-held-writers-up.md).
 
 **Turned down.** Describing at a `REVOKE` alone. A migration that resets its grants and then drops a table or a column would lose events, though the role never lacked a right.
 
-**Test.** `ColumnGrantsIT.soDoesOneThatIsRevokedAndDroppedInOneTransaction` and `GrantedColumnsIT.aColumnThatIsRevokedAndDroppedTogetherHasAGap`. `aRightThatIsBackByThenCostsNoEvent` has what the fix must keep.
-`ColumnGrantsIT.alsoIfItWasPublishedAfterThatTransactionsSnapshot` is marked, and shows what is open.
+**Test.** `ColumnGrantsIT.aColumnThatIsRevokedAndDroppedInOneTransactionNeedsAGrantToo` and `GrantedColumnsIT.aColumnThatIsRevokedAndDroppedTogetherHasAGap`. `aRightThatIsBackByThenCostsNoEvent` has what the fix must keep.
+`ColumnGrantsIT.aRevokedAndDroppedColumnNeedsAGrantIfItsTableWasPublishedAfterThatTransactionsSnapshot` is marked, and shows what is open.

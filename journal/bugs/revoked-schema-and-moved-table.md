@@ -12,4 +12,4 @@
 
 **Turned down.** Judging moved tables too would lose the last events of one that is archived in a closed schema.
 
-**Test.** `ColumnGrantsIT.aTableThatIsMovedOutOfARevokedSchemaHasNoEventAfterTheRevoke`. `soDoesOneThatIsMovedInOtherWays` has what the fix must keep.
+**Test.** `ColumnGrantsIT.aTableThatIsMovedOutOfARevokedSchemaHasNoEventAfterTheRevoke`. `aTableThatIsMovedToAClosedSchemaInOtherWaysKeepsTheEventsBeforeThat` has what the fix must keep.

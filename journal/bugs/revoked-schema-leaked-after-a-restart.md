@@ -1,6 +1,6 @@
 # A table in a revoked schema reached the journal after a restart
 
-**Found by** a developer, when `GrantedColumnsIT.norDoesATableWhoseSchemaIsRevoked` failed on a busy machine. No release has the check that it concerns.
+**Found by** a developer, when `GrantedColumnsIT.aTableWhoseSchemaIsRevokedReachesNoTopic` failed on a busy machine. No release has the check that it concerns.
 
 **Seen.** `USAGE` was revoked, the table failed, and the nodes were restarted. Rows that were written meanwhile were in `_journal`. A wait of 25 s before the restart showed it again.
 

@@ -13,4 +13,4 @@ The table fails, and is repaired once the right is back.
 
 **Cost.** A `REVOKE` on a schema now takes the same look at the published tables as one on a table. One that shuts the role out describes each published table there. Neither was timed.
 
-**Test.** `ColumnGrantsIT.aTableLeavesTheLogWithTheUseOfItsSchema` and `GrantedColumnsIT.norDoesATableWhoseSchemaIsRevoked`.
+**Test.** `ColumnGrantsIT.aTableLeavesTheLogWithTheUseOfItsSchema` and `GrantedColumnsIT.aTableWhoseSchemaIsRevokedReachesNoTopic`.

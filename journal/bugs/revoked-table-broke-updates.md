@@ -15,4 +15,4 @@ An excluded table was in the same state if Tidemark logged in as a superuser.
 
 **Not covered.** See [the tables that could not give way](unpublished-table-could-not-give-way.md).
 
-**Test.** `OtherPublicationsIT.soDoesOneThatWasRevokedAndExcludedSince` and the test after it.
+**Test.** `OtherPublicationsIT.aTableThatWasRevokedAndExcludedSinceGivesWayToALaterClash` and the test after it.

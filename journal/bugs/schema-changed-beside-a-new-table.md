@@ -13,4 +13,4 @@ At first it could not alter that either, which `ColumnGrantsIT` caught. Such a c
 
 **Still open.** A transaction that is prepared, or makes its constraints immediate, looks too early. If the other commits after that look and before it, the change is missed as before. Rows that the making transaction itself writes keep the old name.
 
-**Test.** `ArrivalsIT.aNewTablesSchemaCountsAsItStandsAfterBothCommits`, and `alsoIfItsTransactionHasMadeItsConstraintsImmediate` for what is open.
+**Test.** `ArrivalsIT.aNewTablesSchemaCountsAsItStandsAfterBothCommits`, and `aNewTablesSchemaCountsAsItStandsThoughItsTransactionHasMadeItsConstraintsImmediate` for what is open.

@@ -10,4 +10,4 @@
 
 **Cost.** A delete and a read for each row, as in any other table.
 
-**Test.** `ChangedSettingsTest.alsoInATableThatAnEarlierReleaseBegan`.
+**Test.** `ChangedSettingsTest.aRenameBesideADropInTheStopForAnUpgradeMovesNoRowOfATableThatAnEarlierReleaseBegan`.

@@ -11,4 +11,4 @@ A lane also remembers the last debt that it has paid, as all of those deletes ma
 
 **Cost.** Two optional fields in a lane's saved state.
 
-**Test.** `SeqBaseTest.aSecondFreshCopyStillOwesTheDeletesOfTheFirst` and `soDoesALaneThatIsSavedAsDamaged`.
+**Test.** `SeqBaseTest.aSecondFreshCopyStillOwesTheDeletesOfTheFirst` and `aLaneThatIsSavedAsDamagedStillOwesItsDeletes`.

@@ -15,5 +15,5 @@
 
 **Cost.** Checkpoints have one more optional field.
 
-**Tests.** `ConsumerFactsTest.norIsADropThatALateWatchFollows`. `soDoesOneThatIsWatchedBeforeItsDroppedPredecessor` and `soDoesATableThatIsWatchedAfterItsRename` show the gaps that must stay.
-`norIsARenameThatALateWatchFollows` is marked, and shows what is open.
+**Tests.** `ConsumerFactsTest.aDropThatALateWatchFollowsIsNoGap`. `aNamesakeThatIsWatchedBeforeItsDroppedPredecessorAnnouncesItsGap` and `aTableThatIsWatchedAfterItsRenameAnnouncesItsGap` show the gaps that must stay.
+`aRenameThatALateWatchFollowsIsNoGap` is marked, and shows what is open.

@@ -17,4 +17,4 @@ The coordinator and the readers end such a loop and start another, on standbys t
 
 **Cost.** Just after a step, a read gives way up to about 0.8 s later than usual. That is worked out from the intervals, not measured.
 
-**Test.** `SourceClockIT`. Its `itGivesWayThoughEveryNodeIsFrozen` is expected to fail.
+**Test.** `SourceClockIT`. Its `aReadGivesWayThoughEveryNodeIsFrozen` is expected to fail.

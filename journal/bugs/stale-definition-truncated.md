@@ -10,7 +10,7 @@
 `ALTER SCHEMA` and `ALTER EXTENSION` wait for the commit too, except for the tables that they give a new name, which must come before the next rows. A schema's new owner is not announced at all.
 
 **Still open.** A needless copy, never a wrong row, if the other migration commits between that trigger and the commit. That is a moment, unless the transaction is prepared or makes its constraints
-immediate after the command. `OverlappingDdlIT.soItIsIfDeferredTriggersFireBeforeTheCommit` shows the definition that is out of date.
+immediate after the command. `OverlappingDdlIT.aNewLabelIsAnnouncedWithTheFinalColumnsThoughDeferredTriggersFireBeforeTheCommit` shows the definition that is out of date.
 
 **Cost.** One more unlogged table.
 

@@ -10,4 +10,4 @@
 
 **Cost.** One more field in each report, and a takeover asks for one more partition's end.
 
-**Test.** `SeemingLossTest`, from `norDoesItsEndOfTheSchemasGiveAChangeItsFormerColumns` to `norDoesItHideAForgottenTable`, and `OutputIT.aReportCountsTheSchemasOfItsOwner`.
+**Test.** `SeemingLossTest`, from `aDeposedBrokersEndOfTheSchemasGivesNoChangeItsFormerColumns` to `aDeposedBrokersEndHidesNoForgottenTable`, and `OutputIT.aReportCountsTheSchemasOfItsOwner`.

@@ -12,4 +12,4 @@
 
 **Cost.** Those 3 s, and otherwise one more request for each kind of topic.
 
-**Test.** `StartWithoutControllerIT.norIfAPolicyForbidsOneOfTheirSettings`.
+**Test.** `StartWithoutControllerIT.aNodeDoesNotWaitForTheControllerIfAPolicyForbidsOneOfItsTopicsSettings`.

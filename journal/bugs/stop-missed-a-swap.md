@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `UnannouncedRewriteTest.itAlsoStopsIfAnotherTableHasTakenItsName`.
+**Test.** `UnannouncedRewriteTest.aTableThatIsToStopDoesSoIfAnotherTableHasTakenItsName`.

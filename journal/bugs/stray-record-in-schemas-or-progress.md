@@ -13,4 +13,4 @@
 
 **Cost.** A copy of these topics must keep the headers, as one of a table's topic must. A stranger's record with a header `pos` still counts as damage.
 
-**Test.** `SeemingLossTest.norDoesOneAmongTheSchemasOrReports` with the test after it, and `StrayRecordsIT`.
+**Test.** `SeemingLossTest.anotherProgramsRecordAmongTheSchemasOrReportsStopsNoConsumer` with the test after it, and `StrayRecordsIT`.

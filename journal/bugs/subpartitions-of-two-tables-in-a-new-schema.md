@@ -10,4 +10,4 @@
 
 **Cost.** A revoked schema that holds nothing readable but such empty tables is granted again, as it is with only one of them. One that the patterns leave out still keeps its schema closed, even if they select its later leaves.
 
-**Test.** `PartitionGrantsIT.norDoesAnEmptyPartOfAnotherCapturedTable`, and the one after it.
+**Test.** `PartitionGrantsIT.anEmptyPartOfAnotherCapturedTableDoesNotKeepASchemaClosed`, and the one after it.

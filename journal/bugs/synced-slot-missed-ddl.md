@@ -12,4 +12,4 @@
 
 **Later.** A slot is also [replaced](../trust.md#a-synced-slot) if the administrator may not list the saved snapshots. A way without that right might be to read the decoder's log messages. It was not tried, as they depend on the server's language.
 
-**Tests.** `CopiedSlotIT.aSyncedSlotThatWouldMissDdlIsReplaced` and `checkDoesNotVouchForSuchASlot` failed without the fix on PostgreSQL 18. `soItIsIfTheAdministratorMayNotListSnapshots` shows the later case.
+**Tests.** `CopiedSlotIT.aSyncedSlotThatWouldMissDdlIsReplaced` and `checkDoesNotVouchForSuchASlot` failed without the fix on PostgreSQL 18. `aSyncedSlotThatWouldMissDdlIsReplacedThoughTheAdministratorMayNotListSnapshots` shows the later case.

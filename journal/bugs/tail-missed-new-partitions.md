@@ -10,4 +10,4 @@
 
 **Cost.** A look at the catalog ten times a second. It now ends with an error if the catalog is lost.
 
-**Test.** `TableTailIT.itFollowsATableToItsNextPlacement`. It needs the new parameter, so it was not run without the fix; the tester's script was.
+**Test.** `TableTailIT.tailFollowsATableToItsNextPlacement`. It needs the new parameter, so it was not run without the fix; the tester's script was.

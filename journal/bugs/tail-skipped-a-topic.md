@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TableTailIT.andThroughSeveralThoughTheFirstTopicIsDeleted`
+**Test.** `TableTailIT.tailFollowsATableThroughSeveralPlacementsThoughTheFirstTopicIsDeleted`

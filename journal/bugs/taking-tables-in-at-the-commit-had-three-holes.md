@@ -6,7 +6,7 @@
 |---|---|---|---|
 | With two pipelines, a keyless table's updates were refused after a swap. | The first gave up on a writer and took the identity back, which fired no trigger. The second kept the table published. | An `ALTER TABLE` that changes nothing follows, so every pipeline's triggers see it. | `aTableThatLosesItsIdentityLeavesAnotherPipelinesPublicationToo` |
 | A writer waited 5 to 8 s at the commit. | The lock came before the migration's own deferred checks. | That task goes to the back of the queue once. | `theMigrationsOwnDeferredChecksRunBeforeWritersAreShutOut` |
-| A table with overlapping writers was never taken in. | The node never queued for its lock. | It queues once all the table's users have changed within 0.3 s. | `itDoesSoThoughTheTableIsNeverWithoutAWriter` |
+| A table with overlapping writers was never taken in. | The node never queued for its lock. | It queues once all the table's users have changed within 0.3 s. | `aNodeTakesATableInThoughItIsNeverWithoutAWriter` |
 
 **Cost.** Writers can wait up to half a second behind that node.
 

@@ -20,4 +20,4 @@ A new writer keeps the header for 30 s. A watcher that has not heard all nodes r
 
 **Cost.** One short connection whenever a quota begins to hold a node back.
 
-**Test.** `ClusterWatchIT.aNodeThatItsFirstThrottledBeatSilencesStillRuns` and `soDoesOneWhoseBeatsReachTheWatcherLate`.
+**Test.** `ClusterWatchIT.aNodeThatItsFirstThrottledBeatSilencesStillRuns` and `aNodeWhoseBeatsReachTheWatcherLateStillRuns`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `SeemingLossTest.butNotOnceItsShardHasReportedAgain`.
+**Test.** `SeemingLossTest.aTornCommitIsNotAwaitedOnceItsShardHasReportedAgain`.

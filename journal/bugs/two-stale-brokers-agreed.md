@@ -10,7 +10,7 @@
 
 Brokers that are cut off name a partition's former replicas, and it may have been moved off them meanwhile. So a node also hears a majority of the brokers that the first one lists.
 
-**Still open.** The brokers that are cut off can be that majority, as when two of three are replaced by new ones. `TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOther` shows it.
+**Still open.** The brokers that are cut off can be that majority, as when two of three are replaced by new ones. `TopicMetadataTest.twoCutOffBrokersThatKnowOfOnlyOneOtherGiveNoAnswer` shows it.
 Their answers are exactly those of two sound brokers, so only the third can expose them. Requiring its word would stop a cluster of three whenever one broker is silent, and merely asking it would hold up each look at the catalog until Kafka has dropped it.
 Neither was built. If the node cannot reach the third either, no question to the other two can tell.
 

@@ -18,4 +18,4 @@ The successor must start in the second case, so there can be two WAL senders in 
 
 **A dead node's watchdog** is no such case. It has no client by design, there is one for the whole pipeline, and its place is one of the six that are set aside. `GivingWayIT.manyReadersShareOneWatchdogWhichLeavesWithTheLast` shows that.
 
-**Test.** `ConnectionLimitIT.theLimitHoldsForASuperuserToo` and `itHoldsThoughARelayWakesAfterItsSuccessorHasStarted`, both expected to fail.
+**Test.** `ConnectionLimitIT.theLimitHoldsForASuperuserToo` and `theLimitHoldsThoughARelayWakesAfterItsSuccessorHasStarted`, both expected to fail.

@@ -16,4 +16,4 @@ A table that is both left out and unreadable looks like one that Tidemark never 
 
 **Still open.** Such a table that left under an earlier release.
 
-**Test.** `OtherPublicationsIT`: `soItIsIfTheTableWasRevoked`, `orExcluded`, `orBoth` and `soItIsInOneThatIsExcludedToo`. `evenIfItLeftUnderAnEarlierRelease` is marked.
+**Test.** `OtherPublicationsIT`: `aClashIsRefusedIfTheTriggersMayNotAlterARevokedTable`, `aClashIsRefusedIfTheTriggersMayNotAlterAnExcludedTable`, `aClashIsRefusedIfTheTriggersMayNotAlterARevokedAndExcludedTable` and `aClashThatNoCommandBroughtIsMendedInARevokedAndExcludedTable`. `aClashThatNoCommandBroughtIsMendedInATableThatLeftUnderAnEarlierRelease` is marked.

@@ -11,4 +11,4 @@ Another tester saw pending lanes report `early_seq` 0 after two runs of `new-epo
 
 **Cost.** One record in `schemas` for each such lane. Lanes that an earlier release has forgotten stay so, and the epoch's gap covers their events.
 
-**Test.** `EndingsTest.itsNewLaneGetsALastReportOnceItHasEarlyRecords`.
+**Test.** `EndingsTest.aDroppedTablesNewLaneGetsALastReportOnceItHasEarlyRecords`.

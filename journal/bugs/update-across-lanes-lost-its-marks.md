@@ -10,4 +10,4 @@
 
 **Cost.** In a table with several lanes, real inserts and deletes of 500 to 999 go to review too. A consumer that pairs halves by `key_change` must mind the new field.
 
-**Test.** `LaneChangeTest`, and `VerdictTest.soIsWhatMayBeHalfOfALargeUpdate`.
+**Test.** `LaneChangeTest`, and `VerdictTest.whatMayBeHalfOfALargeUpdateIsHeld`.

@@ -8,6 +8,6 @@
 
 **Cost.** Beside each other, each takes twice as long. The nodes give way within about two seconds.
 
-**A second fix.** Several `verify` commands at once each took that share. The coordinator now puts their number into its assignment, which they watch anyway, and each divides by it. A newcomer is counted about a second late. `VerifyIT.soItDoesWithAnotherOfItsKind` shows it.
+**A second fix.** Several `verify` commands at once each took that share. The coordinator now puts their number into its assignment, which they watch anyway, and each divides by it. A newcomer is counted about a second late. `VerifyIT.verifySharesTheCapOnReadsWithAnotherVerify` shows it.
 
-**Test.** `VerifyIT.itSharesTheCapOnReadsWithACopy`.
+**Test.** `VerifyIT.verifySharesTheCapOnReadsWithACopy`.

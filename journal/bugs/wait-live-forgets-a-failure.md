@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `UnprintableRowIT.itFailsItsTableWithTheCause`. It used to look at one instant of a state that alternates by design. It now waits for `failed` with the cause, and for the command to give up by itself. Without the fix, that runs into its 180 s.
+**Test.** `UnprintableRowIT.anUnprintableRowFailsItsTableWithTheCause`. It used to look at one instant of a state that alternates by design. It now waits for `failed` with the cause, and for the command to give up by itself. Without the fix, that runs into its 180 s.

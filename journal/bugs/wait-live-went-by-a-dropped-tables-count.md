@@ -10,5 +10,5 @@
 
 **Cost.** A table that needed a `resnapshot` when it was dropped still needs one before the command succeeds, even if it is empty.
 
-**Test.** `IncompleteOutputIT`: `soItDoesForThoseThatAFreshCopyOwes`, `waitLiveNamesAFailedTableThatIsDroppedAndCountsNoRows` and `aLaneThatFailsBesideARetiredOneIsNamedAndCanBeMended`.
+**Test.** `IncompleteOutputIT`: `waitLiveWaitsForTheDeletesThatAFreshCopyOwes`, `waitLiveNamesAFailedTableThatIsDroppedAndCountsNoRows` and `aLaneThatFailsBesideARetiredOneIsNamedAndCanBeMended`.
 A first try, which dropped the table after the request, passed without the fix.

@@ -307,7 +307,7 @@ class EventsTest {
   }
 
   @Test
-  void norDoesThatTablesGapOfAFormerHistoryHideTheNamesakes() {
+  void aForgottenTablesGapOfAFormerHistoryHidesNoGapOfItsNamesake() {
     Table table = script.table("s.t");
     script.pos = 500;
     table.gapPos = 400;

@@ -31,7 +31,7 @@ class HeldSchemasTest {
   }
 
   @Test
-  void thoseOfATableThatIsNotWantedAreNotRead() {
+  void theSchemasOfATableThatIsNotWantedAreNotRead() {
     script.table("s.t").insert(1);
     script.topics.append(
         new TopicPartition("p.schemas", 0),

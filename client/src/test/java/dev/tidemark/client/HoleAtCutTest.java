@@ -104,7 +104,7 @@ class HoleAtCutTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norIfAnotherLanesRecordLiesThere(boolean events) {
+  void aStaleOffsetHidesNoRecordThoughAnotherLanesRecordLiesThere(boolean events) {
     script.shared = true;
     Table table = script.table("s.t");
     Table other = script.table("s.other");

@@ -41,7 +41,7 @@ class NewEpochTest {
   }
 
   @Test
-  void soItDoesOfRecordsThatNoReportOfTheLastEpochHasCounted() {
+  void aConsumerThatIsBehindGetsRecordsThatNoReportOfTheLastEpochHasCounted() {
     table.insert(7);
     table.seq--;
     startBlank();
@@ -55,7 +55,7 @@ class NewEpochTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void thoseComeBeforeTheFirstCutOfTheNewEpoch(boolean events) {
+  void uncountedRecordsOfTheLastEpochComeBeforeTheFirstCutOfTheNewOne(boolean events) {
     script.shared = false;
     Table empty = script.table("s.empty");
     script.open(events ? wanted().events() : wanted());
@@ -77,7 +77,7 @@ class NewEpochTest {
   }
 
   @Test
-  void andHideNoRecordOfANeighbourThatStartsFirst() {
+  void uncountedRecordsOfTheLastEpochHideNoRecordOfANeighbourThatStartsFirst() {
     table.insert(7);
     table.seq--;
     startBlank();

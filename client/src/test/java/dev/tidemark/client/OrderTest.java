@@ -24,7 +24,7 @@ class OrderTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soTheyAreInOneThatTheBufferCannotHold(boolean events) {
+  void lanesAreMergedWithinATransactionThatTheBufferCannotHold(boolean events) {
     play(new Random(1), true, events, 1_200, 100_000);
   }
 

@@ -38,7 +38,7 @@ class SeemingLossTest {
   }
 
   @Test
-  void alsoInTheSchemas() {
+  void aTornCommitInTheSchemasTopicIsAwaited() {
     Table table = script.table("s.t");
     script.report();
     script.open(wanted());
@@ -58,7 +58,7 @@ class SeemingLossTest {
   }
 
   @Test
-  void butNotOnceItsShardHasReportedAgain() {
+  void aTornCommitIsNotAwaitedOnceItsShardHasReportedAgain() {
     Table table = script.table("s.t");
     table.insert(1);
     script.report();
@@ -92,7 +92,7 @@ class SeemingLossTest {
   }
 
   @Test
-  void norDoesItsEndOfTheSchemasGiveAChangeItsFormerColumns() {
+  void aDeposedBrokersEndOfTheSchemasGivesNoChangeItsFormerColumns() {
     TopicPartition schemas = new TopicPartition("p.schemas", 0);
     Table table = script.table("s.t");
     script.report();
@@ -112,7 +112,7 @@ class SeemingLossTest {
   }
 
   @Test
-  void norDoesItGiveAnEarlyChangeItsFormerColumns() {
+  void aDeposedBrokersEndOfTheSchemasGivesNoEarlyChangeItsFormerColumns() {
     TopicPartition schemas = new TopicPartition("p.schemas", 0);
     Table table = script.table("s.t");
     table.state = "repairing";
@@ -134,7 +134,7 @@ class SeemingLossTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
-  void norDoesItHideAForgottenTable(int takeoverOffset) {
+  void aDeposedBrokersEndHidesNoForgottenTable(int takeoverOffset) {
     TopicPartition schemas = new TopicPartition("p.schemas", 0);
     script.table("s.t");
     Table dropped = script.table("s.dropped");
@@ -173,7 +173,7 @@ class SeemingLossTest {
   }
 
   @Test
-  void oneWithOtherPartitionsIsNoOtherPipeline() {
+  void aProgressTopicThatWasMadeAgainWithOtherPartitionsIsNoOtherPipeline() {
     Table table = script.table("s.t");
     script.report();
     script.open(wanted());
@@ -224,7 +224,7 @@ class SeemingLossTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"p.schemas", "p.progress"})
-  void norDoesOneAmongTheSchemasOrReports(String topic) {
+  void anotherProgramsRecordAmongTheSchemasOrReportsStopsNoConsumer(String topic) {
     script.table("s.t").insert(1);
     script.report();
     for (String stray : new String[] {"hello", "", "{}", "{\"version\":2}"}) {
@@ -282,7 +282,7 @@ class SeemingLossTest {
   }
 
   @Test
-  void norDoesItOnceItIsReportedAgainWithNoneOfItsRecords() {
+  void aLaneThatIsReportedAgainWithNoneOfItsRecordsDoesNotBlockItsPartition() {
     script.shared = true;
     Table former = script.table("s.z");
     former.insert(1);
@@ -322,7 +322,7 @@ class SeemingLossTest {
 
   @ParameterizedTest
   @CsvSource({"false, 0", "false, 1", "true, 0"})
-  void soTheyDoIfItHasSeveralLanes(boolean shared, int trimmedLane) {
+  void aRetiredTablesRowsComeWholeOrNotAtAllFromSeveralLanes(boolean shared, int trimmedLane) {
     script.shared = shared;
     List<Table> lanes = List.of(script.lane("s.kept", 0, 2), script.lane("s.kept", 1, 2));
     lanes.get(trimmedLane).insert(1);
@@ -342,12 +342,12 @@ class SeemingLossTest {
   }
 
   @Test
-  void alsoIfTheyAreInSeveralShards() {
+  void aRetiredTablesRowsComeWholeOrNotAtAllFromSeveralShards() {
     assertLeftEmptyIfAtFirstTheOtherLaneIs("retired");
   }
 
   @Test
-  void alsoIfOneShardHasYetToReportTheRetirement() {
+  void aRetiredTablesRowsComeWholeOrNotAtAllWhileOneShardHasYetToReportTheRetirement() {
     assertLeftEmptyIfAtFirstTheOtherLaneIs("live");
   }
 

@@ -37,7 +37,7 @@ class UnstartedTableTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norAfterANewEpoch(boolean isNew) {
+  void nothingOfAnUnstartedTableIsMissingAfterANewEpoch(boolean isNew) {
     comeAndGo(script.table("s.t"));
     if (isNew) {
       script.open(wanted());
@@ -55,7 +55,7 @@ class UnstartedTableTest {
   }
 
   @Test
-  void andTheirLossIsReported() {
+  void theLossOfANamesakesKeptRowsIsReported() {
     Table table = keptTable();
     script.topics.recreate(table.partition);
     comeAndGo(table);

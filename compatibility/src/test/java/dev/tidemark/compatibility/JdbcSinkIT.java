@@ -61,7 +61,7 @@ class JdbcSinkIT {
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
 
   @Test
-  void itFollowsEveryTypeOfKeyThroughUpdatesAndAMigration() throws IOException {
+  void aSinkFollowsEveryTypeOfKeyThroughUpdatesAndAMigration() throws IOException {
     server.execute("CREATE DATABASE " + JdbcSink.DATABASE);
     server.execute(
         """

@@ -13,7 +13,7 @@ class Utf8Test {
       HexFormat.of().parseHex("007f808f909fa0bfc0c1c2dfe0e1ecedeeeff0f1f3f4f5f7f8ff");
 
   @Test
-  void itAgreesWithTheJdkOnEveryRunOfUpToFourEdges() {
+  void validationAgreesWithTheJdkOnEveryRunOfUpToFourEdges() {
     compare(new byte[0]);
   }
 

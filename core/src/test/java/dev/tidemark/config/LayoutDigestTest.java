@@ -19,7 +19,7 @@ class LayoutDigestTest {
       """;
 
   @Test
-  void itIsTheOneThatCatalogsHave() {
+  void theLayoutsDigestIsTheOneThatStoredCatalogsHave() {
     assertThat(LayoutDigest.of(Config.parse(CONFIG))).isEqualTo(SAVED);
   }
 

@@ -36,7 +36,7 @@ class BasesTest {
   }
 
   @Test
-  void itClearsABaseThatOnlyTheSourceKnowsThoughTheClockIsBehind() {
+  void aNewBaseClearsOneThatOnlyTheSourceKnowsThoughTheClockIsBehind() {
     AtomicLong kept = new AtomicLong();
     LongUnaryOperator source = base -> kept.accumulateAndGet(base, Math::max);
     long forgotten = Bases.choose(source, List.of(), 0, NOW + 7_200_000);
@@ -47,7 +47,7 @@ class BasesTest {
   @Test
   @KnownIssue(
       "seqs go back if Kafka and the source are both restored to before a base from a fast clock")
-  void andOneThatTheSourceHasLostToo() {
+  void aNewBaseClearsOneThatTheSourceHasLostToo() {
     AtomicLong kept = new AtomicLong();
     LongUnaryOperator source = base -> kept.accumulateAndGet(base, Math::max);
     long backup = kept.get();

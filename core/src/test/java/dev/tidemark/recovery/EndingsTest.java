@@ -28,17 +28,17 @@ class EndingsTest {
 
   /** No mark goes to a buried table, so its old lane would keep its rows and hold its family up. */
   @Test
-  void itStaysWhileItsOldShardHasYetToRetireIt() {
+  void aDroppedTableStaysWhileItsOldShardHasYetToRetireIt() {
     assertThat(isBuriedWith(List.of(1))).isFalse();
   }
 
   @Test
-  void itIsBuriedIfBothStartBlank() {
+  void aDroppedTableIsBuriedIfBothItsShardsStartBlank() {
     assertThat(isBuriedWith(List.of(0, 1))).isTrue();
   }
 
   @Test
-  void itsNewLaneGetsALastReportOnceItHasEarlyRecords(@TempDir Path spills) {
+  void aDroppedTablesNewLaneGetsALastReportOnceItHasEarlyRecords(@TempDir Path spills) {
     Capture table = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
     Endings endings = new Endings(List.of(0), Set.of(), Map.of(), List.of());
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);

@@ -36,7 +36,7 @@ class RestoreWitnessTest {
   }
 
   @Test
-  void alsoIfTheRestoreFallsBetweenTheRequestsOfOneLook() {
+  void aFormerRelayHaltsIfTheRestoreFallsBetweenTheRequestsOfOneLook() {
     torn.add(new Ends(100, 50));
     look(FIRST, 50, 50);
     look(RESTARTED, 51, 51);
@@ -45,7 +45,7 @@ class RestoreWitnessTest {
   }
 
   @Test
-  void notIfTheLostPartHasBeenSentAgainOrOnlyOneTopicHasGone() {
+  void aFormerRelayDoesNotHaltIfTheLostPartHasBeenSentAgainOrOnlyOneTopicHasGone() {
     look(FIRST, 99, 99);
     look(FIRST, 101, 101);
     look(RESTARTED, 101, 0);
@@ -54,7 +54,7 @@ class RestoreWitnessTest {
   }
 
   @Test
-  void norAfterAHaltThatAnOperatorHasLifted() {
+  void aFormerRelayDoesNotHaltAgainAfterAHaltThatAnOperatorHasLifted() {
     look(FIRST.with(History.UNBROKEN.with(Halt.ofAll("lost"))), 0, 0);
     look(RESTARTED, 1, 1);
 
@@ -62,7 +62,7 @@ class RestoreWitnessTest {
   }
 
   @Test
-  void norAfterANewEpochThatItHasSleptThrough() {
+  void aFormerRelayDoesNotHaltAfterANewEpochThatItHasSleptThrough() {
     look(RESTARTED.with(History.UNBROKEN.with(1_000_000, false)), 1, 1);
 
     assertThat(halted).isEmpty();

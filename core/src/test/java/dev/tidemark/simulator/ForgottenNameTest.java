@@ -30,7 +30,8 @@ class ForgottenNameTest {
 
   @ParameterizedTest
   @CsvSource({"json, true", "json, false", "debezium, true", "debezium, false"})
-  void itCountsFromTheEpochsBase(String format, boolean announced, @TempDir Path spills) {
+  void aForgottenNameCountsFromTheEpochsBase(
+      String format, boolean announced, @TempDir Path spills) {
     Mark.Created created = place(format);
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     if (announced) {

@@ -99,7 +99,7 @@ class LateCommandsTest {
   }
 
   @Test
-  void norAnyOtherRunUntilThatHasStoodStillForAMinute() {
+  void aRestarterOvertakesNoOtherRunUntilThatHasStoodStillForAMinute() {
     world.stormy = false;
     Catalog.Binding underWay =
         others.with(new History(0, true, Halt.ofAll("it is unfinished"), null));

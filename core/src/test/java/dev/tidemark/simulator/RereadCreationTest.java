@@ -69,7 +69,7 @@ class RereadCreationTest {
   }
 
   @Test
-  void norWhileAnotherShardsJournalIsBehindIt() {
+  void aForgottenTableGetsNoRouteWhileAnotherShardsJournalIsBehindItsCreation() {
     stall(shard -> hasTable(1 - shard));
     create();
     forget();
@@ -92,7 +92,7 @@ class RereadCreationTest {
   }
 
   @Test
-  void norFromARelayThatWasFrozenJustBeforeIt() {
+  void aForgottenTableGetsNoRouteFromARelayThatWasFrozenJustBeforeItsCreation() {
     beforeReading =
         () -> {
           beforeReading = () -> {};

@@ -42,7 +42,7 @@ class RestartInANewHistoryTest {
   }
 
   @Test
-  void norIsItASecondRestoreJustAfterOne() {
+  void aRestartJustAfterARestoreIsNoSecondRestore() {
     for (int seed = 0; seed < TRIES; seed++) {
       begin(seed);
       restoreLater();

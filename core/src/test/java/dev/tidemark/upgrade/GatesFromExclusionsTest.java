@@ -64,7 +64,7 @@ class GatesFromExclusionsTest {
   }
 
   @Test
-  void oneThatHasARouteAndNoLaneYetIsShut() {
+  void aTableThatHasARouteAndNoLaneYetIsShut() {
     assertThat(gates(List.of(CARDS)))
         .singleElement()
         .matches(gate -> gate.denied().equals(List.of("pan")) && gate.shut());

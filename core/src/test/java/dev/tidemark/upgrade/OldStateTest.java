@@ -63,7 +63,7 @@ class OldStateTest {
   }
 
   @Test
-  void soIsOneThatLacksItsEndOrThatAShardHasYetToFollow() {
+  void aCatalogThatLacksItsEndOrThatAShardHasYetToFollowIsRefused() {
     Map<Long, Slice> records = log(0, record(4, "{" + binding(2) + "}"));
     OldShard shard = shard(Trees.object());
     OldData old =
@@ -142,7 +142,7 @@ class OldStateTest {
   }
 
   @Test
-  void soItDoesIfSuchAKeyMayHaveExpired() {
+  void aTableGetsNewKeysIfAKeyWithOtherBytesMayHaveExpired() {
     Capture plain =
         capture(Fixtures.settings(Format.DEBEZIUM, false, false, false, false), "numeric");
     ObjectNode lane = tree("{" + PLACEMENT + "}").set("capture", Trees.of(plain));

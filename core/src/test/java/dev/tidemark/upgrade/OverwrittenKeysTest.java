@@ -37,7 +37,7 @@ class OverwrittenKeysTest implements OutputKeys {
   }
 
   @Test
-  void oneThatHasTakenAKeyOverIsNot() {
+  void aLeafThatHasTakenAKeyOverIsNotMarked() {
     write("former", "{}");
     write("heir", "{}");
 
@@ -96,7 +96,7 @@ class OverwrittenKeysTest implements OutputKeys {
   }
 
   @Test
-  void andWhereTheReplayWillAddSome() {
+  void theOperatorIsAskedWhereTheReplayWillAddRecords() {
     OldData old = upgrade();
     OverwrittenKeys.noteTail(old, old.shards().getFirst());
 

@@ -49,7 +49,7 @@ class ManyTopicsIT {
 
   @Test
   @Timeout(300)
-  void oneThatIsBehindFetchesLittleTwice() {
+  void aConsumerThatIsBehindFetchesLittleTwice() {
     try (Rig rig = Rig.on(TestSource.Kind.POSTGRES).nodes(1).set("shards", 2).build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
       server.execute(

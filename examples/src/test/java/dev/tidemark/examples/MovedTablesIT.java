@@ -43,7 +43,7 @@ class MovedTablesIT {
   private final List<Change> mirror = new ArrayList<>();
 
   @Test
-  void itsRowsAndItsEventsAreExactForTheClientAndTheChecker() {
+  void aMovedTablesRowsAndEventsAreExactForTheClientAndTheChecker() {
     rig.startNodes();
     awaitLive();
     server.execute(

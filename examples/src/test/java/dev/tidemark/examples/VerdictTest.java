@@ -62,7 +62,7 @@ class VerdictTest {
     "1, 900, review",
     "1, 499, pass"
   })
-  void soIsWhatMayBeHalfOfALargeUpdate(int lanes, long amount, String verdict) {
+  void whatMayBeHalfOfALargeUpdateIsHeld(int lanes, long amount, String verdict) {
     Schema schema = new Schema("public.t", "public", "t", 1, List.of(), List.of(), lanes);
     Map<String, Object> row = Map.of("amount", amount);
 

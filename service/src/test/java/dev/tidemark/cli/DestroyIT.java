@@ -34,7 +34,7 @@ class DestroyIT {
   }
 
   @Test
-  void itDoesNotSucceedWhileTheSlotRemainsInADatabaseThatWasRenamedAside() throws IOException {
+  void destroyDoesNotSucceedWhileTheSlotRemainsInADatabaseThatWasRenamedAside() throws IOException {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build();
         Operator operator = new Operator(rig.directory())) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
@@ -52,7 +52,7 @@ class DestroyIT {
   }
 
   @Test
-  void itIsRefusedUnderRunningNodesThoughTheirBrokerIsDown() {
+  void destroyIsRefusedUnderRunningNodesThoughTheirBrokerIsDown() {
     try (Rig rig = running()) {
       rig.brokers().getFirst().close();
       rig.set("kafka.embedded", true);
@@ -67,7 +67,8 @@ class DestroyIT {
   }
 
   @Test
-  void orThoughOnlyTheCommandCannotReachIt() throws IOException {
+  void destroyIsRefusedUnderRunningNodesThoughTheCommandCannotReachTheirBroker()
+      throws IOException {
     try (Rig rig = running();
         Operator operator = new Operator(rig.directory())) {
       operator.configure(
@@ -84,7 +85,8 @@ class DestroyIT {
   }
 
   @Test
-  void itIsRefusedUnderALocalNodeThatHasNoConnectionLeft(@TempDir Path directory) throws Exception {
+  void destroyIsRefusedUnderALocalNodeThatHasNoConnectionLeft(@TempDir Path directory)
+      throws Exception {
     try (PostgresServer server = PostgresServer.start();
         Operator operator = new Operator(directory)) {
       cutOffANode(operator, server);
@@ -98,8 +100,8 @@ class DestroyIT {
   /** A command knows local nodes by their broker's address, so another address hides this one. */
   @Test
   @KnownIssue("destroy cannot see a node on another machine that has lost Kafka and the source")
-  void soItIsUnderSuchANodeOnAnotherMachine(@TempDir Path here, @TempDir Path there)
-      throws Exception {
+  void destroyIsRefusedUnderANodeOnAnotherMachineThatHasNoConnectionLeft(
+      @TempDir Path here, @TempDir Path there) throws Exception {
     try (PostgresServer server = PostgresServer.start();
         Operator local = new Operator(here);
         Operator remote = new Operator(there)) {

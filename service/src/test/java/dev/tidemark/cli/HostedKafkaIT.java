@@ -51,7 +51,7 @@ class HostedKafkaIT extends OnGuardedKafka {
 
   @Test
   @KnownIssue("the table waits until an operator gives up the record that can never be delivered")
-  void thatTableHealsOnceTheRowHasShrunk() throws Exception {
+  void aTableWithARowOverTheCapHealsOnceTheRowHasShrunk() throws Exception {
     table("huge", 2);
     operator.configure(kafka.config("shrunk", postgres.url(name), NODE));
     up();

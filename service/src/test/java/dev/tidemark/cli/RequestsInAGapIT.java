@@ -55,7 +55,7 @@ class RequestsInAGapIT {
 
   /** A restarted server with no slot may have been restored. */
   @Test
-  void andTheStartOfANewEpoch() {
+  void aRequestThatWaitsForANodeOutlastsTheStartOfANewEpoch() {
     int epoch = rig.watch().shards().getFirst().epoch();
     loseTheSlot();
     server.restart();

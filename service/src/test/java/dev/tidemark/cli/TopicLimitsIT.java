@@ -122,7 +122,7 @@ class TopicLimitsIT extends OnGuardedKafka {
   }
 
   @Test
-  void andWithAnEarlierOneUnderWhichTablesStayWhereTheyAre() throws Exception {
+  void aNodeStartsWithAnEarlierConfigUnderWhichTablesStayWhereTheyAre() throws Exception {
     table("people", 10);
     String first = kafka.config(name, postgres.url(name), NODE);
     operator.configure(first);

@@ -59,7 +59,7 @@ class WentBackIT {
   }
 
   @Test
-  void norDoesOneWhoseSlotIsGone() {
+  void aRestoredKafkaWhoseSlotIsGoneGivesNoSeqToOtherContent() {
     restoreKafka(() ->
         source.execute(
             "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots",
@@ -67,7 +67,7 @@ class WentBackIT {
   }
 
   @Test
-  void norDoesOneWhoseLostSlotWasReplacedByARelayThatDied() {
+  void aRestoredKafkaGivesNoSeqToOtherContentAfterARelayThatReplacedItsSlotHasDied() {
     restoreKafka(this::loseTheSlotAndARelay);
   }
 

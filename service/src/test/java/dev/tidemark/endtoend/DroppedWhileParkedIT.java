@@ -22,7 +22,7 @@ class DroppedWhileParkedIT {
   private final TopicAccess topics = new TopicAccess(rig);
 
   @Test
-  void itsTopicIsEmptiedOnceItTakesRecordsAgain() {
+  void aTableThatWasDroppedWhileParkedHasItsTopicEmptiedOnceThatTakesRecordsAgain() {
     server.execute(
         "CREATE TABLE gone (id int); ALTER TABLE gone REPLICA IDENTITY FULL",
         "CREATE TABLE other (id int); ALTER TABLE other REPLICA IDENTITY FULL");

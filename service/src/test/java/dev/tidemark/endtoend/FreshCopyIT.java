@@ -45,7 +45,7 @@ class FreshCopyIT {
   }
 
   @Test
-  void itDeletesTheRowsThatWentMeanwhile() {
+  void aFreshCopyDeletesTheRowsThatWentMeanwhile() {
     deleteUnseenAndCopyAfresh();
 
     assertSinkHas(1, 2);
@@ -65,14 +65,14 @@ class FreshCopyIT {
   }
 
   @Test
-  void soItDoesAfterKafkaHasLostTheCheckpoints() {
+  void aFreshCopyDeletesTheRowsThatWentAfterKafkaHasLostTheCheckpoints() {
     copyAfreshAfterALoss("DELETE FROM cards WHERE id > 2");
 
     assertSinkHas(1, 2);
   }
 
   @Test
-  void alsoIfAColumnHasChangedToo() {
+  void aFreshCopyDeletesTheRowsThatWentAfterLostCheckpointsAndAChangedColumn() {
 
     copyAfreshAfterALoss("DELETE FROM cards WHERE id > 2; ALTER TABLE cards ALTER id TYPE text");
 

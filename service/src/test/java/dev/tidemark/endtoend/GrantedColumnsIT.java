@@ -82,7 +82,7 @@ class GrantedColumnsIT {
   }
 
   @Test
-  void norDoesATableWhoseSchemaIsRevoked() {
+  void aTableWhoseSchemaIsRevokedReachesNoTopic() {
     revokeAndGrant("USAGE ON SCHEMA public", "PUBLIC, capture", "USAGE");
   }
 

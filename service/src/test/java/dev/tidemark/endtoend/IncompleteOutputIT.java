@@ -46,7 +46,7 @@ class IncompleteOutputIT {
   }
 
   @Test
-  void alsoIfItHasSinceBeenLeftOut() {
+  void waitLiveWaitsForTheDeletesOfADroppedTableThatHasSinceBeenLeftOut() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("output.format", "debezium").build()) {
       PostgresServer server = copyATable(rig);
       rig.run("pause").succeeded();
@@ -70,7 +70,7 @@ class IncompleteOutputIT {
   }
 
   @Test
-  void soItDoesForThoseThatAFreshCopyOwes() {
+  void waitLiveWaitsForTheDeletesThatAFreshCopyOwes() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("output.format", "debezium").build()) {
       PostgresServer server = copyATable(rig, "id int PRIMARY KEY");
       rig.run("pause").succeeded();

@@ -74,7 +74,7 @@ class KafkaGoesBackIT {
   }
 
   @Test
-  void theyDoEvenIfALostHistoryIsToRestartByItself() {
+  void exclusionsThatOnlyTheCatalogKnewWaitEvenIfALostHistoryIsToRestartByItself() {
     rig.set("on_lost_history", "restart");
     secrets.createCards("cards");
     secrets.exclude(Map.of("cards", List.of("pan")));

@@ -51,7 +51,7 @@ class LargeRowsIT {
   }
 
   @Test
-  void oneThatALargeRelayHasPassedLeavesASmallMerger() {
+  void anUpdateThatALargeRelayHasPassedLeavesASmallMerger() {
     try (Rig rig =
         Rig.on(Kind.POSTGRES)
             .nodes(2)
@@ -257,7 +257,7 @@ class LargeRowsIT {
   }
 
   @Test
-  void soAreThoseOfSeveralShardsAtOnce() {
+  void theLargestUpdatesOfSeveralShardsAtOnceAreParkedAndDeliveredOnTheSameHeap() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).set("shards", 8).build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
       server.execute(
@@ -337,7 +337,8 @@ class LargeRowsIT {
     "arrow, 512, 32",
     "debezium, 512, 32"
   })
-  void soDoTheyUpToTheLimitInEveryFormat(String format, int heapMegabytes, int rowMegabytes) {
+  void manyRowsUpToTheLimitFitASmallHeapInEveryFormat(
+      String format, int heapMegabytes, int rowMegabytes) {
     manyLargeRows(format, heapMegabytes, rowMegabytes);
   }
 

@@ -34,7 +34,7 @@ class LateRelayIT {
   }
 
   @Test
-  void soItIsIfThatLogIsLost() {
+  void aBackupIsHeldBackByANameThatOnlyALostLogHad() {
     secrets.createCards("cards");
     secrets.exclude(Map.of("cards", List.of("pan")));
     secrets.rig.startNodes();

@@ -60,7 +60,7 @@ class LongScanIT {
   /** Prints how long the shard stood still. The hour is at a sixteenth of 60,000 writes/s. */
   @Test
   @Tag("long")
-  void alsoAfterAnHourOfChanges() {
+  void theSuccessorDoesNotNeedTheJournalAfterAnHourOfChanges() {
     try (Rig rig = scanning(0.03)) {
       // The checker would hold every change.
       rig.checker().close();

@@ -297,7 +297,7 @@ class MovingExclusionsIT {
   }
 
   @Test
-  void soItDoesEachBackupOfIt() {
+  void aColumnThatIsRenamedAsideWhileTheSourceIsReplacedFailsEachBackupOfItsTable() {
     secrets.exclude(Map.of("cards", List.of("pan"), "listed_*", List.of("pan")));
     start();
     secrets.replaceSource();

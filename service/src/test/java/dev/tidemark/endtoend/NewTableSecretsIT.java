@@ -12,7 +12,7 @@ class NewTableSecretsIT {
   @AutoClose private final Secrets secrets = new Secrets(1);
 
   @Test
-  void oneThatNobodyHasPreparedReachesNoTopic() {
+  void aNewTableThatNobodyHasPreparedReachesNoTopic() {
     secrets.exclude(Map.of("cards", List.of("pan")));
     secrets.createCards("cards");
     secrets.sql(

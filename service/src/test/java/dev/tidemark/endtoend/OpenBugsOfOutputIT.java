@@ -135,7 +135,7 @@ class OpenBugsOfOutputIT {
 
   @Test
   @KnownIssue("the record of a dropped table is kept for good")
-  void oneWhoseRecordsHaveExpiredLeavesNothingBehind() {
+  void aDroppedTableWhoseRecordsHaveExpiredLeavesNothingBehind() {
     comeAndGo("passed");
 
     new TopicAccess(rig).empty("rig.public.passed");

@@ -24,7 +24,7 @@ class ParkedTablesIT {
   private final TopicAccess topics = new TopicAccess(rig);
 
   @Test
-  void thoseOfAFormerPlacementOrEpochAreGivenUpOpenly() {
+  void parkedRecordsOfAFormerPlacementOrEpochAreGivenUpOpenly() {
     server.execute(
         "CREATE TABLE root (id int) PARTITION BY LIST (id)",
         "CREATE TABLE leaf PARTITION OF root DEFAULT; ALTER TABLE leaf REPLICA IDENTITY FULL",

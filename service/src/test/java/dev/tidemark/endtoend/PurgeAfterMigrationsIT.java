@@ -112,7 +112,7 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
-  void soAreTheyInATopicThatEndedBeforeTheColumnWasRenamed() throws Exception {
+  void theValuesAreFoundInATopicThatEndedBeforeTheColumnWasRenamed() throws Exception {
     try (Secrets secrets = new Secrets(1);
         Admin admin = Admin.create(Map.of("bootstrap.servers", secrets.rig.bootstrap()))) {
       Rig rig = secrets.rig;
@@ -273,7 +273,7 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
-  void butNotIfItWasPurgedBeforeItsDrop() {
+  void aDroppedTablesTopicIsNotNamedIfItWasPurgedBeforeItsDrop() {
     try (Secrets secrets = new Secrets(1)) {
       Rig rig = secrets.rig;
       List.of("cards", "cards_old").forEach(secrets::createCards);
@@ -328,7 +328,7 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
-  void orHasOnlyTakenItsLanes() {
+  void aDroppedTablesTopicIsNamedThoughANamesakeHasOnlyTakenItsLanes() {
     assertThat(purgeBesideANamesake(1).err()).contains("in use", "rig.public.cards");
   }
 

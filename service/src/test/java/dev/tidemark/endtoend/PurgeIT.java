@@ -124,7 +124,7 @@ class PurgeIT {
   }
 
   @Test
-  void soTheyDoIfThePurgeWasInterruptedAndRunAgain() throws Exception {
+  void theValuesStayGoneIfThePurgeWasInterruptedAndRunAgain() throws Exception {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
       excludeAfterCapture(rig);
       Thread first = Thread.ofPlatform().start(() -> rig.run("purge", "--yes"));

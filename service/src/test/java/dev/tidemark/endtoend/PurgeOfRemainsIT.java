@@ -49,7 +49,8 @@ class PurgeOfRemainsIT {
   }
 
   @Test
-  void soDoesThatOfATableWhichHasMovedFromATopicThatIsGone() throws Exception {
+  void theBlobOfATableThatHasMovedFromADeletedTopicOutlastsThePurgeOfAnotherTable()
+      throws Exception {
     try (Secrets secrets = new Secrets(1);
         Admin admin = Admin.create(Map.of("bootstrap.servers", secrets.rig.bootstrap()))) {
       Rig rig = secrets.rig;

@@ -20,7 +20,7 @@ class RawCharacterIT {
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
 
   @Test
-  void itFailsItsTableOrIsEscaped() {
+  void aRawCharacterInsideAnotherTypeFailsItsTableOrIsEscaped() {
     server.execute("CREATE DOMAIN grade AS \"char\"", "CREATE TYPE pair AS (n int, c \"char\")");
     for (int table = 0; table < TYPES.size(); table++) {
       server.execute(

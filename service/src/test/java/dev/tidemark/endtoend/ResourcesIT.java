@@ -129,7 +129,7 @@ class ResourcesIT {
 
   @Test
   @KnownIssue("a repair opens each record whole, and only up to a quarter of the heap")
-  void orNeedsNone() {
+  void theRepairOfARecordThatHasGrownNeedsNoLargerHeap() {
     try (Rig rig = withRows(small(), GROWING_ROW)) {
       rig.startNodes();
       rig.assertExact();

@@ -32,7 +32,8 @@ class SlowTransactionIT {
         "json; zstd; repeat(md5(n::text) || md5((-n)::text), 2)",
         "arrow; zstd; repeat(md5(n::text) || md5((-n)::text), 2)"
       })
-  void itIsCommittedInPartsAlsoThroughATakeover(String format, String compression, String note) {
+  void aSlowTransactionIsCommittedInPartsAlsoThroughATakeover(
+      String format, String compression, String note) {
     try (Rig rig =
         Rig.on(Kind.POSTGRES)
             .nodes(1)

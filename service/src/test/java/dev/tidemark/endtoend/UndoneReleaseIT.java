@@ -16,7 +16,7 @@ class UndoneReleaseIT {
   @AutoClose private final Secrets secrets = new Secrets(1);
 
   @Test
-  void itIsTakenOutAgain() {
+  void anExcludedTableThatIsBackInThePublicationIsTakenOutAgain() {
     secrets.createCards("cards");
     secrets.createCards("vault");
     secrets.rig.startNodes();

@@ -28,7 +28,7 @@ class UngatedTablesIT {
   }
 
   @Test
-  void oneThatIsMovedInOrLeavesAnExcludedParentKeepsItsRenamedSecret() {
+  void aTableThatIsMovedInOrLeavesAnExcludedParentKeepsItsRenamedSecret() {
     secrets.sql("CREATE SCHEMA scratch");
     secrets.createCards("scratch.cards_2");
     secrets.sql(
@@ -45,7 +45,7 @@ class UngatedTablesIT {
   }
 
   @Test
-  void soDoesOneThatTradesNamesInARestore() {
+  void aTableThatTradesNamesInARestoreKeepsItsRenamedSecret() {
     secrets.replaceSource();
     secrets.createCards("spare");
     secrets.sql("CREATE TABLE cards (LIKE spare); ALTER TABLE cards REPLICA IDENTITY FULL");

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class UnprintableRowIT {
   @Test
-  void itFailsItsTableWithTheCause() {
+  void anUnprintableRowFailsItsTableWithTheCause() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
       ((TestPostgres) rig.source())
           .server()

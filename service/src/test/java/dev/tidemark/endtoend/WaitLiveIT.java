@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class WaitLiveIT {
   @Test
-  void itWaitsForTheConfigsColumnsAndNotForATableThatHasStopped() {
+  void waitLiveWaitsForTheConfigsColumnsAndNotForATableThatHasStopped() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("source.on_schema_change", "stop").build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
       server.execute(

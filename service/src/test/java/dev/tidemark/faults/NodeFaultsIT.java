@@ -17,7 +17,7 @@ class NodeFaultsIT {
   }
 
   @Test
-  void alsoWithTheBrakeOff() {
+  void thePipelineSurvivesEachKindOfFaultWithTheBrakeOff() {
     eachKindOfFault(TestSource.Kind.POSTGRES, plan -> plan.set("source.max_slowdown_percent", 0));
   }
 

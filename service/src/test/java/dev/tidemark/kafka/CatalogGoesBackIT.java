@@ -65,7 +65,8 @@ class CatalogGoesBackIT {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void soItDoesIfItsReceiptsGoBackWithIt(boolean restarted, @TempDir Path directory) {
+  void aCatalogThatHasLostItsEndAndItsReceiptsPlacesNoTableUntilItIsRebuilt(
+      boolean restarted, @TempDir Path directory) {
     Path data = directory.resolve("broker/data");
     List<String> both = List.of("p._catalog-0", "p._receipts-0");
     try (Broker broker = Brokers.start(directory.resolve("broker"));

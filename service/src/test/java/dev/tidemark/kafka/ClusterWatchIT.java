@@ -105,7 +105,7 @@ class ClusterWatchIT extends OnOpenBroker implements ControlTopics.Listener {
   }
 
   @Test
-  void soDoesOneWhoseBeatsReachTheWatcherLate(@TempDir Path directory) {
+  void aNodeWhoseBeatsReachTheWatcherLateStillRuns(@TempDir Path directory) {
     InetSocketAddress address = CutOffBrokerIT.freeAddress();
     AtomicBoolean delayed = new AtomicBoolean();
     try (TcpProxy proxy = new TcpProxy(address.getPort())) {
@@ -153,7 +153,7 @@ class ClusterWatchIT extends OnOpenBroker implements ControlTopics.Listener {
 
   /** This watcher is asked again and again, as the status page's is. */
   @Test
-  void itMissesNothingWhileANodeIsSilent() {
+  void aWatcherMissesNothingWhileANodeIsSilent() {
     try (Pipeline pipeline = Observe.create(broker.bootstrap(), "p", Map.of());
         ControlTopics control = new ControlTopics(pipeline, "node");
         ClusterWatch watch = ClusterWatch.open(pipeline)) {

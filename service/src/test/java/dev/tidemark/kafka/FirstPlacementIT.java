@@ -31,17 +31,18 @@ import org.junit.jupiter.api.io.TempDir;
 class FirstPlacementIT {
   @Test
   @KnownIssue("a catalog that was never compared with the journal waits for all of it to be read")
-  void itDoesNotWaitForAShardsBacklog(@TempDir Path directory) throws Exception {
+  void placingAPartitionDoesNotWaitForAShardsBacklog(@TempDir Path directory) throws Exception {
     placeBehindABacklog(directory, _ -> {});
   }
 
   @Test
-  void norOnceAnotherProcessHasPlacedATable(@TempDir Path directory) throws Exception {
+  void placingAPartitionWaitsForNoBacklogOnceAnotherProcessHasPlacedATable(@TempDir Path directory)
+      throws Exception {
     placeBehindABacklog(directory, FirstPlacementIT::placeAnother);
   }
 
   @Test
-  void norAfterAnUpgrade(@TempDir Path directory) throws Exception {
+  void placingAPartitionWaitsForNoBacklogAfterAnUpgrade(@TempDir Path directory) throws Exception {
     try (Broker broker = Brokers.start(directory.resolve("broker"))) {
       Path config =
           Files.writeString(
@@ -61,7 +62,8 @@ class FirstPlacementIT {
 
   @Test
   @KnownIssue("after an election, a new process reads the whole journal before it places a table")
-  void norOnceTheCatalogHasANewLeader(@TempDir Path directory) throws Exception {
+  void placingAPartitionWaitsForNoBacklogOnceTheCatalogHasANewLeader(@TempDir Path directory)
+      throws Exception {
     placeBehindABacklog(
         directory,
         broker -> {

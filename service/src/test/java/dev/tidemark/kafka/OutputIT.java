@@ -174,7 +174,7 @@ class OutputIT extends OnOneBroker {
   }
 
   @Test
-  void norDoesTheMissingTopicOfAPlacementThatItsTableIsLeaving() {
+  void theMissingTopicOfAPlacementThatItsTableIsLeavingDoesNotStopItsShard() {
     Placement left = Samples.placement(name, "orders", 0);
     pipeline.catalog().add(List.of(new Catalog.Route(7, left)));
     Lane old = new Lane(Samples.capture(left, Format.JSON), 0);

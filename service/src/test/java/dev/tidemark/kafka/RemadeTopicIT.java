@@ -62,7 +62,7 @@ class RemadeTopicIT {
   }
 
   @Test
-  void norToOneWithTheBrokersSettings() {
+  void nothingIsCommittedToATopicThatWasMadeAgainWithTheBrokersSettings() {
     try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "q", Map.of());
         Admin admin = Admin.create(pipeline.clientProperties())) {
       Placement table = Samples.placement("q", "t", 0);
@@ -76,7 +76,7 @@ class RemadeTopicIT {
   }
 
   @Test
-  void oneThatHasRecordsIsTakenOnlyAtTheOperatorsWord() {
+  void aRemadeTopicThatHasRecordsIsTakenOnlyAtTheOperatorsWord() {
     try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "s", Map.of());
         Admin admin = Admin.create(pipeline.clientProperties())) {
       Placement table = Samples.placement("s", "t", 0);
@@ -102,7 +102,7 @@ class RemadeTopicIT {
   }
 
   @Test
-  void oneThatHadRecordsOfItsTableIsAHole() {
+  void aRemadeTopicThatHadRecordsOfItsTableIsAHole() {
     try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "u", Map.of());
         Admin admin = Admin.create(pipeline.clientProperties())) {
       Placement table = Samples.placement("u", "t", 0);

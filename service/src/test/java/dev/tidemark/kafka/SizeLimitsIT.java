@@ -82,7 +82,7 @@ class SizeLimitsIT {
   }
 
   @Test
-  void andOneOverItsOwn() {
+  void theJournalTakesABatchOverItsOwnLimit() {
     try (Pipeline pipeline = Observe.create(broker.bootstrap(), "journal", Map.of())) {
       set("journal._journal", "max.message.bytes", 850_000);
       assertAnyBatchIsStored(pipeline);
@@ -108,7 +108,7 @@ class SizeLimitsIT {
   }
 
   @Test
-  void soDoThoseOfTopicsMadeInBulkOnceAnyCoordinatorHasReviewedThem() {
+  void theIndexesOfTopicsMadeInBulkLastForAWholeSegmentOnceAnyCoordinatorHasReviewedThem() {
     List<Placement> tables =
         IntStream.range(0, 50).mapToObj(table -> placement("bulk", "t" + table, 0)).toList();
     try (Pipeline pipeline = Observe.create(broker.bootstrap(), "bulk", Map.of())) {

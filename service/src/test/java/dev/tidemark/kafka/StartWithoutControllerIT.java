@@ -33,7 +33,8 @@ class StartWithoutControllerIT {
   }
 
   @Test
-  void norIfAPolicyForbidsOneOfTheirSettings(@TempDir Path directory) {
+  void aNodeDoesNotWaitForTheControllerIfAPolicyForbidsOneOfItsTopicsSettings(
+      @TempDir Path directory) {
     startDuringAFreeze(directory, "file.delete.delay.ms");
   }
 

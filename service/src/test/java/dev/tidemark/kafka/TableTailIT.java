@@ -59,7 +59,7 @@ class TableTailIT extends OnOneBroker {
   }
 
   @Test
-  void itFollowsATableToItsNextPlacement() {
+  void tailFollowsATableToItsNextPlacement() {
     Placement table = lane("t", Format.JSON).capture().placement();
     TableRecord moved = moved(TableRecord.of(table, false), topicOf("u"));
     try (var producer = producer()) {
@@ -76,7 +76,7 @@ class TableTailIT extends OnOneBroker {
   }
 
   @Test
-  void andThroughSeveralThoughTheFirstTopicIsDeleted() {
+  void tailFollowsATableThroughSeveralPlacementsThoughTheFirstTopicIsDeleted() {
     Placement table = lane("t", Format.JSON).capture().placement();
     TableRecord once = moved(TableRecord.of(table, false), topicOf("u"));
     TableRecord twice = moved(once, topicOf("v"));

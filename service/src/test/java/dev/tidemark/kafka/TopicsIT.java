@@ -261,7 +261,7 @@ class TopicsIT extends OnOneBroker {
   }
 
   @Test
-  void soDoesARunningNode() throws Exception {
+  void aRunningNodeLeavesATopicThatAHiddenPipelineHasMadeAgain() throws Exception {
     Placement table = lane("orders", Format.JSON).capture().placement();
     makeAgainAsAHiddenPipeline(table.topic());
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 /** Has Prometheus's own engine evaluate the packaged alerts. */
 class AlertsIT {
   @Test
-  void theyFireAfterOutagesAndForEachPipeline() throws Exception {
+  void theAlertsFireAfterOutagesAndForEachPipeline() throws Exception {
     assumeTrue(
         new ProcessBuilder("sh", "-c", "command -v promtool").start().waitFor() == 0,
         "promtool is not installed");

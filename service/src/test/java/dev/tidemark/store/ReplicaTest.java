@@ -34,7 +34,7 @@ class ReplicaTest {
   }
 
   @Test
-  void oneThatComesBackEmptyCatchesUpThoughTheLogIsGone() {
+  void aReplicaThatComesBackEmptyCatchesUpThoughTheLogIsGone() {
     try (EmbeddedStore replica = store.replica(directory.resolve("replica"))) {
       assertThat(store.rowsOn(replica, table)).isEqualTo(Map.of(row(1), 3L));
       replica.close();

@@ -113,7 +113,7 @@ class VerifyIT {
   }
 
   @Test
-  void itSharesTheCapOnReadsWithACopy() {
+  void verifySharesTheCapOnReadsWithACopy() {
     try (Rig rig = capped()) {
       startWithATable(rig, 12_000);
       fill(rig, "copied", 80_000);
@@ -134,7 +134,7 @@ class VerifyIT {
   }
 
   @Test
-  void soItDoesWithAnotherOfItsKind() {
+  void verifySharesTheCapOnReadsWithAnotherVerify() {
     try (Rig rig = capped()) {
       startWithATable(rig, 40_000);
       long startNanos = System.nanoTime();

@@ -71,7 +71,7 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
-  void soIsOneWhoseWritesSlowALittleAsItsTablesArePublished() {
+  void aSourceWhoseWritesSlowALittleAsItsTablesArePublishedIsReadAtFullSpeed() {
     writeMillis = _ -> 2;
     rest(10);
     writeMillis = whileStarting(_ -> 2.5);
@@ -164,7 +164,7 @@ class BrakeTest {
 
   @RepeatedTest(1)
   @KnownIssue("a copy raises the writers' p99 past max_slowdown_percent")
-  void soDoesOneThatCausesOnlyShortStalls() {
+  void aCopyThatCausesOnlyShortStallsKeepsTheWritersP99WithinTheMargin() {
     DoubleSummaryStatistics stalled = new DoubleSummaryStatistics();
     writeMillis =
         rate -> {

@@ -55,7 +55,7 @@ class InFlightLimitTest {
   @Test
   @KnownIssue(
       "a copy crawls while Kafka takes seconds to answer, even if the copy is not the cause")
-  void alsoFromThreeSecondsOfIt() {
+  void theLimitRecoversFromThreeSecondsOfLagThatTheCopyDoesNotCause() {
     InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
     settle(pace, 10_000, 50);
     assertThat(settle(pace, 10_000, 3_000)).isGreaterThan(MOST / 2);
@@ -155,7 +155,7 @@ class InFlightLimitTest {
 
   @Test
   @KnownIssue("lag can pass 5 s as a copy begins beside a slow Kafka")
-  void soDoTheirFirstChunks() {
+  void theFirstChunksOfManyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds() {
     InFlightLimit each = new InFlightLimit(1_000, CHUNK_BYTES);
     assertThat(500 + 125 * 64 * each.chunks(MOST)).isLessThan(5_000);
   }
@@ -203,7 +203,7 @@ class InFlightLimitTest {
   }
 
   @Test
-  void andRegainsHalfOfItByDoubling() {
+  void theLimitRegainsHalfOfALargeAllowanceByDoubling() {
     InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
     settle(pace, 10_000, 50);
     while (pace.chunks(MOST) > 1) {

@@ -341,7 +341,7 @@ class CopyingTest {
   }
 
   @Test
-  void soItDoesIfItsPlannerHasNeverSeenThatWindow() {
+  void aScanStartsOverIfAWindowThatItsPlannerHasNeverSeenIsGivenUp() {
     Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
     crew.runUntil(() -> !crew.copy.windows().isEmpty());
     assertItStartsOverWithoutItsWindow(crew);
@@ -363,7 +363,7 @@ class CopyingTest {
   }
 
   @Test
-  void yetItOutlastsALagThatNeverEnds() {
+  void aScanOutlastsALagThatNeverEnds() {
     Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
     Map<Long, Long> lowPositions = new HashMap<>();
     crew.eachTick =

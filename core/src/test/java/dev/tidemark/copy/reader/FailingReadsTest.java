@@ -21,7 +21,7 @@ class FailingReadsTest {
   }
 
   @Test
-  void oneThatHasNotComeBackIsOver() {
+  void aFailureThatHasNotComeBackIsOver() {
     reads.failed(TAGS, "no library", 0);
     reads.failed(TAGS, "no library", 6_000);
     assertThat(reads.lasting(60_000)).isEmpty();

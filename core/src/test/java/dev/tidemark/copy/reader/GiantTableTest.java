@@ -44,7 +44,7 @@ class GiantTableTest implements Mailbox {
 
   @Test
   @Tag("long")
-  void alsoAtAMillionChunks() {
+  void thePlannersStateFollowsTheReadersAtAMillionChunks() {
     plan(1_000_000);
   }
 

@@ -23,7 +23,7 @@ class ScanSourceTest {
   private long file = 1;
 
   @Test
-  void itsTokenIsThePrimarys() {
+  void aScanOnAStandbyHasThePrimarysToken() {
     assertThat(task().open(1, 0, false).token()).isEqualTo(ON_PRIMARY);
   }
 

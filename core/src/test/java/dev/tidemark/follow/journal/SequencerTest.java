@@ -131,7 +131,7 @@ class SequencerTest implements Sequencer.Listener {
   }
 
   @Test
-  void norIsOneThatEndedAtIt() {
+  void aRunThatEndedAtTheCursorIsNotForgotten() {
     before.commit(30, TXID).send(40);
     after.commit(15, TXID).commit(30, OTHER_TXID).send(40);
     new Feed(Fixtures.lineage(1, 3, 40, 40, 0), 40).commit(50, TXID).send(50);
@@ -161,7 +161,7 @@ class SequencerTest implements Sequencer.Listener {
 
   /** A relay took the late write for the head, but this shard has never had its entries. */
   @Test
-  void norDoesItReachBackForALateWriteThatWasPassedOver() {
+  void aGapDoesNotReachBackForALateWriteThatWasPassedOver() {
     after.commit(15, TXID).commit(45, TXID).send(50);
     new Feed(before.lineage.introduced(), 20).commit(30, TXID).send(40);
     Batch.Lineage doubting = Fixtures.lineage(1, 2, 0, 40, 0, 1, 20);

@@ -250,7 +250,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
-  void butItHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack() {
+  void aLostSlotHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack() {
     kafkaInDoubt = true;
     Tail tail = Tail.withNewSlot(1, 0, Timeline.NONE);
 
@@ -357,7 +357,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
-  void alsoUnderAThousand() {
+  void theHeadIsFoundUnderAThousandLateBatches() {
     late = Collections.nCopies(1000, batch(Fixtures.lineage(1, 1, 0, 0, 0), 90));
     Tail restarted = new Tail(180, HEAD_TXID, "identity", 300, 2, 180, Timeline.NONE);
 
@@ -408,7 +408,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   /** The merger has passed over that run's batches, as late ones of the last had gone further. */
   @Test
-  void norIsItIfTheHeadIsOfTheNewRun() {
+  void whatLandsAfterTheComparisonIsNotVouchedForIfTheHeadIsOfTheNewRun() {
     binding = new Binding("address", "identity", 1, 1, 0, "", 2, 150, History.UNBROKEN);
     last = Fixtures.lineage(1, 2, 150, 150, 0);
     Batch.Lineage lineage = relay(Tail.withNewSlot(2, 0, Timeline.NONE));
@@ -488,7 +488,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
-  void norIsALateBatchThatHidesTheHead() {
+  void aLateBatchThatHidesTheHeadIsNoGapAfterARestart() {
     Batch.Lineage lineage = relay(Tail.withNewSlot(2, 250, Timeline.NONE));
     Cursor from = Cursor.after(250);
     Batch next =

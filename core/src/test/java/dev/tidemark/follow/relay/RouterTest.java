@@ -44,7 +44,7 @@ class RouterTest implements JournalWriter {
   }
 
   @Test
-  void soTheyDoIfTheTableIsRefused() {
+  void theLanesOfANameHearOnceEachThatARefusedTableHasTakenIt() {
     alter(new Description.Refused(TAKEN.table(), "no identity"));
 
     assertThat(told).containsExactly(0, 2);

@@ -38,14 +38,14 @@ class FinisherTest {
   }
 
   @Test
-  void soIsAHoleThatOtherRecordsHaveFilled() {
+  void aHoleThatOtherRecordsHaveFilledIsLeftAlone() {
     assertThat(finish("0C34A")).isNull();
     assertThat(finish("0C123A")).as("only the marker was lost").isNull();
     assertThat(finish("0C12xA")).as("and a successor has written").isNull();
   }
 
   @Test
-  void andATearWhoseRepairTheCheckpointsHaveLost() {
+  void aTearWhoseRepairTheCheckpointsHaveLostIsLeftAlone() {
     assertThat(finish("0C12A34C")).isNull();
   }
 
@@ -96,7 +96,7 @@ class FinisherTest {
   }
 
   @Test
-  void oneThatEndsDuringTheLookLosesNoPart() {
+  void aDenialThatEndsDuringTheLookLosesNoPart() {
     Kafka kafka = new Kafka("0C12A");
     kafka.denies = true;
     kafka.afterRead = () -> kafka.denies = false;
@@ -105,7 +105,7 @@ class FinisherTest {
   }
 
   @Test
-  void norDoesOneThatBeginsBeforeTheCopy() {
+  void aDenialThatBeginsBeforeTheCopyLosesNoPart() {
     Kafka kafka = new Kafka("0C12A");
     kafka.afterCheck = () -> kafka.denies = true;
     assertThatThrownBy(() -> finish(kafka, Markers.BOTH)).hasMessage("denied");

@@ -40,7 +40,7 @@ class RefilledHoleTest {
   }
 
   @Test
-  void soIsOneThatNoOwnerHasSeen() {
+  void aHoleThatNoOwnerHasSeenIsKnownToTheNext() {
     kafka.loseTheLastCommit();
     kafka.abort(5);
     kafka.deleteAll();
@@ -58,7 +58,7 @@ class RefilledHoleTest {
   }
 
   @Test
-  void evenIfNoOwnerHasSeenThem() {
+  void deletedAbortedRecordsThatNoOwnerHasSeenAreNoHole() {
     kafka.abort(5);
     kafka.deleteAll();
 
@@ -66,7 +66,7 @@ class RefilledHoleTest {
   }
 
   @Test
-  void alsoAfterAnElectionThatAnOwnerHasSeen() {
+  void deletedAbortedRecordsAreNoHoleAfterAnElectionThatAnOwnerHasSeen() {
     kafka.elections++;
     assertThat(takeOver()).isEqualTo(Holes.NONE);
     kafka.abort(5);
@@ -77,7 +77,7 @@ class RefilledHoleTest {
 
   @Test
   @KnownIssue("an election that loses nothing cannot be told from one that does")
-  void orOneThatNoneHas() {
+  void deletedAbortedRecordsAreNoHoleAfterAnElectionThatNoOwnerHasSeen() {
     kafka.elections++;
     kafka.abort(5);
     kafka.deleteAll();
@@ -190,7 +190,7 @@ class RefilledHoleTest {
   }
 
   @Test
-  void soIsOneThatIsFilledAsFarAsAnOwnerHadSeen() {
+  void aHoleThatIsFilledAsFarAsAnOwnerHadSeenIsStillAHole() {
     kafka.abort(5);
     assertThat(takeOver()).isEqualTo(Holes.NONE);
     kafka.log.subList(4, 10).clear();
@@ -221,7 +221,7 @@ class RefilledHoleTest {
   }
 
   @Test
-  void norAreAbortedRecordsInAPartitionThatHadExpiredWhole() {
+  void abortedRecordsInAPartitionThatHadExpiredWholeAreNoHole() {
     kafka.deleteAll();
     kafka.abort(5);
 
@@ -248,7 +248,7 @@ class RefilledHoleTest {
   }
 
   @Test
-  void unlessItsTablesHadRetired() {
+  void aTopicThatWasMadeAgainIsNoHoleIfItsTablesHadRetired() {
     kafka.saved.next().replaceAll((_, at) -> at.released());
     kafka.topicId++;
     kafka.log.clear();
@@ -267,7 +267,7 @@ class RefilledHoleTest {
   }
 
   @Test
-  void norIsAWriteThatIsAbortedAfterAnElectionWhichItHasSeen() {
+  void aWriteThatIsAbortedAfterAnElectionWhichTheOwnerHasSeenIsNoHole() {
     kafka.elections++;
     runIdle();
     kafka.abort(5);
@@ -286,14 +286,14 @@ class RefilledHoleTest {
   }
 
   @Test
-  void orAtItsTopicBeingMadeAgain() {
+  void aRunningOwnerEndsWhenItsTopicIsMadeAgain() {
     kafka.topicId++;
     kafka.log.clear();
     assertThatThrownBy(this::runIdle).isInstanceOf(HoleException.class);
   }
 
   @Test
-  void butNotAtWhatItHasCommittedDuringALook() {
+  void aRunningOwnerDoesNotEndAtWhatItHasCommittedDuringALook() {
     Ledger ledger = new Ledger();
     ledger.goOnFrom(kafka.saved.next(), Map.of());
     IdleWatch watch = new IdleWatch(this::lookAtOnce, ledger);

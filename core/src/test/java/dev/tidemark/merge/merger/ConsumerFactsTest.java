@@ -143,7 +143,7 @@ class ConsumerFactsTest extends MutedOutput {
   }
 
   @Test
-  void butNotOfOneWhoseTableIsFollowed() {
+  void anUnannouncedTableIsNoGapOfANameWhoseTableIsFollowed() {
     commit(new Entry.Altered(1, 0, Description.Refused.nameless(0, "failed"), true));
 
     LaneProgress lane = merger.report(pos, true).lanes().getFirst();
@@ -159,7 +159,7 @@ class ConsumerFactsTest extends MutedOutput {
   }
 
   @Test
-  void norIsADropThatALateWatchFollows(@TempDir Path spills) {
+  void aDropThatALateWatchFollowsIsNoGap(@TempDir Path spills) {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     merger = resume(merger.save(), spills);
 
@@ -167,7 +167,7 @@ class ConsumerFactsTest extends MutedOutput {
   }
 
   @Test
-  void norIsAPlainRename() {
+  void aPlainRenameIsNoGap() {
     commit(renamedTo("aside"));
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
 
@@ -175,7 +175,7 @@ class ConsumerFactsTest extends MutedOutput {
   }
 
   @Test
-  void norIsARenameThatALateWatchFollows() {
+  void aRenameThatALateWatchFollowsIsNoGap() {
     Mark.Watch decided =
         new Mark.Watch(CAPTURE.placement(), RELATION, new Token(pos + 1, List.of()));
     commit(renamedTo("aside"));
@@ -186,7 +186,7 @@ class ConsumerFactsTest extends MutedOutput {
   }
 
   @Test
-  void norIsARenameThatIsFollowedByMoreDdl() {
+  void aRenameThatIsFollowedByMoreDdlIsNoGap() {
     commit(renamedTo("aside"));
     commit(renamedTo("further"));
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
@@ -208,7 +208,7 @@ class ConsumerFactsTest extends MutedOutput {
   }
 
   @Test
-  void soDoesANamesakeThatIsDroppedBeforeItsStart() {
+  void aNamesakeThatIsDroppedBeforeItsStartAnnouncesItsGap() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     mark(new Mark.Watch(CAPTURE.placement(), RELATION + 1));
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
@@ -218,7 +218,7 @@ class ConsumerFactsTest extends MutedOutput {
   }
 
   @Test
-  void soDoesOneThatIsWatchedBeforeItsDroppedPredecessor() {
+  void aNamesakeThatIsWatchedBeforeItsDroppedPredecessorAnnouncesItsGap() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     mark(new Mark.Watch(CAPTURE.placement(), RELATION + 1));
 
@@ -227,14 +227,14 @@ class ConsumerFactsTest extends MutedOutput {
 
   /** It may have got its name back unheard. */
   @Test
-  void soDoesATableThatIsWatchedAfterItsRename() {
+  void aTableThatIsWatchedAfterItsRenameAnnouncesItsGap() {
     commit(renamedTo("aside"));
 
     assertThat(gapAfterAWatchAndRetirement()).isEqualTo(new LaneProgress.Gap(101, 104));
   }
 
   @Test
-  void soDoesOneThatIsRefusedAndThenDropped() {
+  void aTableThatIsRefusedAndThenDroppedAnnouncesItsGap() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true, RELATION + 1));
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));

@@ -52,7 +52,7 @@ class ConsumersLimitsTest {
 
   @Test
   @KnownIssue("unrelated tables in one topic can have equal keys")
-  void soHaveUnrelatedTablesInOneTopic() {
+  void unrelatedTablesInOneTopicHaveDistinctKeys() {
     assertThat(keyOf(Samples.capture(shared("one"), Format.DEBEZIUM)))
         .isNotEqualTo(keyOf(Samples.capture(shared("two"), Format.DEBEZIUM)));
   }

@@ -97,7 +97,7 @@ class EditedExclusionsTest extends MutedOutput {
   }
 
   @Test
-  void norDoesANewColumnThatTakesTheNameOfADroppedExcludedOne() {
+  void aNewColumnThatTakesTheNameOfADroppedExcludedOneCostsNoEvent() {
     goLiveWithout("pan");
     List<String> replaced = List.of("id", "cvv", "pan");
 

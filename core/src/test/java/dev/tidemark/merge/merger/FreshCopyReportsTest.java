@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FreshCopyReportsTest {
   @Test
   @KnownIssue("it counts from the fresh copy's first seq, and so only the deletes")
-  void itsRowsNeverFallBelowZero(@TempDir Path spills) {
+  void theReportedRowsNeverFallBelowZeroDuringAFreshCopy(@TempDir Path spills) {
     Capture table = Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM);
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.goLiveWithARow(table);

@@ -38,7 +38,7 @@ class GapsTest {
   }
 
   @Test
-  void soDoesTheShardsOwn() {
+  void theShardsOwnReportOfASecondGapStillCoversTheFirst() {
     shard.mark(new Mark.Heartbeat(new Token(shard.pos + 2, List.of()), 0, List.of(), List.of()));
     Gap closed = first.endingAt(shard.pos);
     Gap second = goLiveAndLoseLog();

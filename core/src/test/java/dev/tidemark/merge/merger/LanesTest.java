@@ -24,7 +24,7 @@ class LanesTest {
   }
 
   @Test
-  void alsoIfAnEarlierOneCameBeforeTheTablesStart() {
+  void aRetractionGoesToThePartitionWithTheRowsIfAnEarlierOneCameBeforeTheTablesStart() {
     lanes.of(TABLE.only(4, 2), 0);
     lanes.of(TABLE, 2).setTable(Samples.capture(TABLE, Format.DEBEZIUM));
 

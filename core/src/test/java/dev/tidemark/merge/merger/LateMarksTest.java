@@ -40,7 +40,7 @@ class LateMarksTest {
 
   /** Another table may have been swapped in, and its announcement lost. */
   @Test
-  void unlessTheLogHasHadOne() {
+  void aFirstTablesStartAnnouncesAGapIfTheLogHasHadOne() {
     shard.merger.gap(shard.pos, 150);
     shard.pos = 150;
     shard.reopen();

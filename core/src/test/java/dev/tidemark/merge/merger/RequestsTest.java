@@ -62,7 +62,7 @@ class RequestsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void butItOutlastsANewColumn(boolean afterAGap) {
+  void aResnapshotsApprovalOutlastsANewColumn(boolean afterAGap) {
     approveAndAlter(afterAGap, "a", "b");
 
     assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);

@@ -85,7 +85,7 @@ class SeqBaseTest {
   }
 
   @Test
-  void itOwesThemForAsLongAsTheirDeletesAreParked() {
+  void aLaneOwesItsOldKeysForAsLongAsTheirDeletesAreParked() {
     shard.mark(Fixtures.withSeqBase(shard.startOf(Samples.capture(TABLE, Format.DEBEZIUM)), 5000));
     LaneProgress owing = shard.lane();
     shard.cover();
@@ -117,7 +117,7 @@ class SeqBaseTest {
   }
 
   @Test
-  void soDoesALaneThatIsSavedAsDamaged() {
+  void aLaneThatIsSavedAsDamagedStillOwesItsDeletes() {
     Settings settings = Samples.capture(TABLE, Format.DEBEZIUM).settings();
     Capture keyed =
         Samples.capture(TABLE, settings, List.of(Samples.column("id", "text")), List.of(0));

@@ -11,7 +11,7 @@ class StagingFloorTest {
   private final StagingFloor floor = new StagingFloor();
 
   @Test
-  void itRisesOnceTheWindowsThatWereOpenAtAChunkHaveClosed() {
+  void theFloorRisesOnceTheWindowsThatWereOpenAtAChunkHaveClosed() {
     floor.saw(new Staged(7, 1), 100);
     assertThat(floor.floor(90).get(Staged.REPLICATED)).isZero();
     assertThat(floor.floor(101).get(Staged.REPLICATED)).isEqualTo(8);
@@ -20,7 +20,7 @@ class StagingFloorTest {
   }
 
   @Test
-  void itStartsAnewWithTheTopic() {
+  void theFloorStartsAnewWithTheTopic() {
     floor.saw(new Staged(7, 1), 100);
     assertThat(floor.floor(Long.MAX_VALUE).get(Staged.REPLICATED)).isEqualTo(8);
     floor.saw(new Staged(0, 1), 200);

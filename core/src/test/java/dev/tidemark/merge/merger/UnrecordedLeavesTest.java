@@ -63,7 +63,7 @@ class UnrecordedLeavesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneWhoseKeysWereOverwrittenIsCopiedAfreshThoughAGapHidesThatItIsAttached(
+  void aLeafWhoseKeysWereOverwrittenIsCopiedAfreshThoughAGapHidesThatItIsAttached(
       boolean hidden, @TempDir Path spills) {
     ObjectNode saved =
         Envelope.openJson(

@@ -92,7 +92,7 @@ class UnseenDetachTest {
   }
 
   @Test
-  void oneThatIsConfirmedBeforeItsFirstChangeStaysLive() {
+  void aLeafThatIsConfirmedBeforeItsFirstChangeStaysLive() {
     afterAnUpgrade();
     shard.mark(new Mark.Attached(LEAF, RELATION, null));
     shard.reopen();

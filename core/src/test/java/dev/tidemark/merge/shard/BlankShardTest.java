@@ -49,7 +49,7 @@ class BlankShardTest {
   }
 
   @Test
-  void soDoesOneThatBeginsAgainAfterALoss() {
+  void aShardThatBeginsAgainAfterALossKnowsWhichTablesArePaused() {
     BlankShard.commit(report, shard, BINDING, () -> 0, List.of(), List.of());
 
     assertThat(pausedTables()).containsExactly(PAUSED.table());

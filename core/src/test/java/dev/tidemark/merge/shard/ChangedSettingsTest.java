@@ -64,7 +64,7 @@ class ChangedSettingsTest {
   }
 
   @Test
-  void soTheyAreBeforeTheirKeysGetASchema() {
+  void rowsAreDeletedUnderTheirFormerKeysBeforeThoseGetASchema() {
     List<Column> columns = table.capture.shape().columns();
     Settings bare =
         Fixtures.settings(Format.DEBEZIUM, false, false, false, false).withKeys("p", false);
@@ -81,7 +81,7 @@ class ChangedSettingsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void orAPrecision(boolean compact) {
+  void rowsAreDeletedUnderTheirFormerKeysBeforeThoseGetAPrecision(boolean compact) {
     List<Column> columns = List.of(Samples.column("c", "numeric(18,0)"));
     Settings older =
         new Settings(
@@ -123,7 +123,7 @@ class ChangedSettingsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void alsoInATableWithPlainKeys(boolean hadSchemas) {
+  void rowsWithPlainKeysAreDeletedUnderThoseBeforeTheyGetNewOnes(boolean hadSchemas) {
     List<Column> columns = table.capture.shape().columns();
     Settings old = Fixtures.settings(Format.DEBEZIUM, false, hadSchemas, false, false);
     Settings next = Fixtures.settings(Format.DEBEZIUM, false, !hadSchemas, false, false);

@@ -43,7 +43,7 @@ class CompactedLossTest {
   }
 
   @Test
-  void neitherATakeoverNorAPlainResnapshotLiftsThat() {
+  void neitherATakeoverNorAPlainResnapshotLiftsTheFailureForLostChanges() {
     loseAnInsertAndItsDelete();
     repair();
     shard.takeOver();
@@ -54,7 +54,7 @@ class CompactedLossTest {
   }
 
   @Test
-  void norDoesCompactionThatBeginsAfterTheLoss() {
+  void compactionThatBeginsAfterALossDoesNotLiftTheFailure() {
     setCompact(false);
     loseAnInsertAndItsDelete();
     setCompact(true);

@@ -41,7 +41,7 @@ class EarlierFingerprintTest {
   }
 
   @Test
-  void notIfTheyWereRewrittenToo() {
+  void aWidenedColumnDoesNotKeepRowsThatWereRewrittenToo() {
     shard.alter(limitedTo(20).shape());
     fingerprint(2, new Field(20, 2, false, 7));
     table.goLive();
@@ -50,7 +50,7 @@ class EarlierFingerprintTest {
   }
 
   @Test
-  void norIfTheLogShowsNoSuchChange() {
+  void aColumnDoesNotKeepItsRowsIfTheLogShowsNoWidening() {
     shard.alter(limitedTo(10).shape());
     fingerprint(1, new Field(20, 2, false, 7));
     table.goLive();

@@ -40,7 +40,7 @@ class FreshCopyAndDropTest {
   }
 
   @Test
-  void norDoesItEndThem() {
+  void aFreshCopyBetweenTwoRetirementsDoesNotEndADroppedTablesDeletes() {
     shard.drop();
     retire();
     copyAfresh();
@@ -61,7 +61,7 @@ class FreshCopyAndDropTest {
   }
 
   @Test
-  void norDoesOneJustBeforeTheDrop() {
+  void aFreshCopyJustBeforeTheDropLeavesTheDeletesDue() {
     copyAfresh();
     shard.drop();
     retire();

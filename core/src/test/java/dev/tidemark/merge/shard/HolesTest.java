@@ -44,7 +44,7 @@ class HolesTest {
   }
 
   @Test
-  void oneInEarlyIsAGapWithNoNewCopy() {
+  void aHoleInEarlyIsAGapWithNoNewCopy() {
     table.beginRead();
     shard.insert("early");
     long pos = shard.cursor.pos();
@@ -62,7 +62,7 @@ class HolesTest {
   }
 
   @Test
-  void itStopsNoShardThatIsTakenOverInsideALongTransaction() {
+  void aHoleInEarlyStopsNoShardThatIsTakenOverInsideALongTransaction() {
     table.beginRead();
     shard.insert("early");
     table.finishRead();
@@ -81,7 +81,7 @@ class HolesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void andThatShardsNextOwnersReportTheLoss(boolean inEarly) {
+  void theNextOwnersReportAHoleThatWasFoundInsideALongTransaction(boolean inEarly) {
     table.beginRead();
     shard.insert("early");
     table.finishRead();
@@ -107,7 +107,7 @@ class HolesTest {
   }
 
   @Test
-  void itSparesATableThatHadNoEarlyChange() {
+  void aHoleInEarlySparesATableThatHadNoEarlyChange() {
     table.goLive();
     find(IN_EARLY);
 
@@ -132,7 +132,7 @@ class HolesTest {
   }
 
   @Test
-  void soDoesOneThatWasDroppedBeforeItsStart() {
+  void aTableThatWasDroppedBeforeItsStartGetsTheGapInANewLastReport() {
     shard.mark(Fixtures.created(table.capture, false, null));
     shard.insert("early");
     forget();
@@ -145,7 +145,7 @@ class HolesTest {
   }
 
   @Test
-  void oneThatFailedBeforeItsStartLeavesItsOwnGapInALastReport() {
+  void aTableThatFailedBeforeItsStartLeavesItsOwnGapInALastReport() {
     LaneProgress last = failAndForget(Tombstone.of(PLACEMENT, List.of(1L)));
 
     assertThat(last.state()).isEqualTo(TableState.RETIRED);
@@ -154,7 +154,7 @@ class HolesTest {
   }
 
   @Test
-  void thatReportLeavesConsumersTheRowsOfAKeptNamesake() {
+  void aFailedTablesLastReportLeavesConsumersTheRowsOfAKeptNamesake() {
     Tombstone kept = Tombstone.of(PLACEMENT, List.of(1L)).raised(0, 300, 0, true);
     shard.mark(new Mark.Revive(kept));
     LaneProgress last = failAndForget(kept);
@@ -193,7 +193,7 @@ class HolesTest {
   }
 
   @Test
-  void itsRemedyEmptiesItsTopicAgain() {
+  void theRemedyForAHoleEmptiesAForgottenTablesTopicAgain() {
     dropAndForget();
     find(IN_ITS_TOPIC);
 

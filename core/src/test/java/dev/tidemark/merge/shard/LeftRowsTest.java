@@ -60,7 +60,7 @@ class LeftRowsTest {
   }
 
   @Test
-  void itIsNotRetiredInSilenceIfThoseDeletesFail() {
+  void aLeftOutTableIsNotRetiredInSilenceIfItsDeletesFail() {
     Placement shared = new Placement(PLACEMENT.table(), PLACEMENT.topic(), true, List.of(0));
     table.capture = capture(shared, Format.DEBEZIUM, "c");
     shard.mark(new Mark.Watch(shared, 1));
@@ -82,7 +82,7 @@ class LeftRowsTest {
   }
 
   @Test
-  void itOwesNoneForAKeptDrop() {
+  void aLeftOutTableOwesNoDeletesForAKeptDrop() {
     goLiveWithARow();
     shard.drop();
     retireKeepingRows();

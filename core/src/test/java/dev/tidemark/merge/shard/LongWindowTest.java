@@ -95,7 +95,7 @@ class LongWindowTest {
   }
 
   @Test
-  void itIsNotNeededAgainForACommittedChunk() {
+  void anArchiveIsNotNeededAgainForACommittedChunk() {
     insert(0, ROWS);
     // The state has just been saved, so the next save is not due yet.
     shard.mark(new Mark.Heartbeat(new Token(shard.cursor.pos() + 1, List.of()), generation));

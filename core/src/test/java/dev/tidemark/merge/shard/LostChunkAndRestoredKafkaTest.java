@@ -48,7 +48,7 @@ class LostChunkAndRestoredKafkaTest {
   }
 
   @Test
-  void norAreTheyIfTheRelayIsBackFirst() {
+  void theSeqsOfAChunkThatTheBackupLacksGoToNoOtherRowsIfTheRelayIsBackFirst() {
     Runnable restore = shard.backUp();
     table.heartbeat();
     shard.settle();

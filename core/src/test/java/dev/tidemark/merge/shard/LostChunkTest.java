@@ -57,7 +57,7 @@ class LostChunkTest {
   /** As when the two brokers that hold an unreplicated chunk are gone, and all others are well. */
   @Test
   @KnownIssue("an earlier owner may have sent the lost chunk's records, so its seqs are spent")
-  void oneThatNoOwnerHasSeenNeedsNoOperator() {
+  void aLostChunkThatNoOwnerHasSeenNeedsNoOperator() {
     beginRead();
     table.offer(stage("a"), false);
     shard.loseStaging();
@@ -68,7 +68,7 @@ class LostChunkTest {
   }
 
   @Test
-  void soItDoesAtASuccessor() {
+  void aLostChunkStopsItsTableAtASuccessor() {
     beginRead();
     table.offer(stage("a"), false);
     shard.loseStaging();
@@ -81,7 +81,7 @@ class LostChunkTest {
 
   /** As after a power loss, when only the journal had reached the disks. */
   @Test
-  void oneThatIsLostWithItsCommittedRecordsGivesTheirSeqsToNoOtherRows() {
+  void aChunkThatIsLostWithItsCommittedRecordsGivesTheirSeqsToNoOtherRows() {
     beginRead();
     Runnable losePower = shard.flushCommits();
     table.offer(stage("a"), false);
@@ -155,7 +155,7 @@ class LostChunkTest {
   }
 
   @Test
-  void oneWhoseTransactionEndsInALaterBatchStopsOnlyItsTable() {
+  void aLostChunkWhoseTransactionEndsInALaterBatchStopsOnlyItsTable() {
     shard.patienceMillis = 5000;
     beginRead();
     shard.insert("unseen");
@@ -214,7 +214,7 @@ class LostChunkTest {
   }
 
   @Test
-  void oneThatWasSentAndAbortedStopsItsTableUntilAFreshCopy() {
+  void aLostChunkThatWasSentAndAbortedStopsItsTableUntilAFreshCopy() {
     beginRead();
     shard.insert("unseen");
     table.offer(stage("a"), false);
@@ -249,7 +249,7 @@ class LostChunkTest {
   }
 
   @Test
-  void norAreTheyOnceASuccessorHasCommittedWhatCameBeforeIt() {
+  void theSeqsOfAPartlySentChunkGoToNoOtherRowsOnceASuccessorHasCommittedWhatCameBefore() {
     table.goLive();
     shard.insert("before");
     shard.mark(Fixtures.freshCopy(PLACEMENT));

@@ -53,7 +53,7 @@ class LostShardTest {
 
   @ParameterizedTest
   @EnumSource
-  void itStopsAndThenGoesOnAboveTheBase(Loss loss) {
+  void aShardThatHasLostItsHistoryStopsAndThenGoesOnAboveTheBase(Loss loss) {
     inflict(loss);
     List<Sent> before = List.copyOf(shard.sent);
     shard.insert("unsent");

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OrderlyStopTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void itLeavesNoAbortedRecord(boolean insideATransaction, @TempDir Path spills) {
+  void anOrderlyStopLeavesNoAbortedRecord(boolean insideATransaction, @TempDir Path spills) {
     ScriptedShard shard = new ScriptedShard(spills);
     ScriptedTable table = new ScriptedTable(shard);
     table.goLive();

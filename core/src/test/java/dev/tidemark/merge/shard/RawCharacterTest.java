@@ -49,7 +49,7 @@ class RawCharacterTest {
   }
 
   @Test
-  void soDoesACopiedRow() {
+  void aCopiedRowWithARawCharacterFailsItsTable() {
     table.beginRead();
     table.offer(shard.stage(RAW), false);
     shard.settle();

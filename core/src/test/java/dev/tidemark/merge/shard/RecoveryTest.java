@@ -153,7 +153,7 @@ class RecoveryTest {
   }
 
   @Test
-  void evenARepeatIsAGapIfItsRelayFoundNoJournalAfterARestart() {
+  void aRepeatedWriteIsAGapIfItsRelayFoundNoJournalAfterARestart() {
     table.goLive();
     shard.cursor = Cursor.after(shard.cursor.pos() - 2);
     shard.lineage = Fixtures.lineage(1, 2, 0, 0, 0);

@@ -36,7 +36,7 @@ class RenamedAndUnpublishedTest {
   }
 
   @Test
-  void itsNewNameHasTheEvent() {
+  void aRenamedTablesNewNameHasTheEvent() {
     renameAndArrive();
     shard.insert("logged");
     dropAndRetire();
@@ -46,7 +46,7 @@ class RenamedAndUnpublishedTest {
   }
 
   @Test
-  void soItHasForATruncate() {
+  void aRenamedTablesNewNameHasTheEventOfATruncate() {
     renameAndArrive();
     shard.truncate();
     dropAndRetire();
@@ -56,7 +56,7 @@ class RenamedAndUnpublishedTest {
   }
 
   @Test
-  void orAGapIfTheTableLostItsIdentityFirst() {
+  void aRenamedTablesNewNameHasAGapIfTheTableLostItsIdentityFirst() {
     renameAndArrive();
     shard.alter(new Description.Refused(ASIDE, "no identity"));
     // Its writes from here on are not logged.
@@ -67,7 +67,7 @@ class RenamedAndUnpublishedTest {
 
   /** As after a move to a closed schema, which the log tells of once more at its commit. */
   @Test
-  void oneThatKeepsItsNewNameLeavesTheGapToThatName() {
+  void aTableThatKeepsItsNewNameLeavesTheGapToThatName() {
     renameAndArrive();
     shard.alter(new Description.Refused(ASIDE, "no grant"));
     shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, Cause.GONE));
@@ -83,7 +83,7 @@ class RenamedAndUnpublishedTest {
   }
 
   @Test
-  void soItHasIfOnlyTheArrivalFailed() {
+  void aRenamedTablesOldNameHasAGapIfOnlyTheArrivalFailed() {
     rename();
 
     assertThatAWriteIsInAGapAfter(() -> shard.alter(Description.Refused.nameless(1, "unknown")));

@@ -45,7 +45,7 @@ class UnannouncedRewriteTest {
   }
 
   @Test
-  void itAlsoStopsIfAnotherTableHasTakenItsName() {
+  void aTableThatIsToStopDoesSoIfAnotherTableHasTakenItsName() {
     failAndWait(true);
     Shape old = table.capture.shape();
     Shape other = new Shape(old.name(), 2, old.layout(), old.columns(), old.key(), old.indexes());
@@ -58,14 +58,14 @@ class UnannouncedRewriteTest {
   }
 
   @Test
-  void itIsRepairedIfNothingWasRewritten() {
+  void aTableThatIsToStopIsRepairedIfNothingWasRewritten() {
     restartAfter(true, 1);
 
     assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
   }
 
   @Test
-  void itStillStopsIfItIsThenPublishedAgainUnannounced() {
+  void aTableThatIsToStopDoesSoIfItIsPublishedAgainUnannounced() {
     restartAfter(true, 1);
 
     publishing++;

@@ -37,7 +37,7 @@ class UndoneDropTest {
   }
 
   @Test
-  void soDoesAForgottenOne() {
+  void aForgottenTableAnnouncesTheGap() {
     shard.mark(new Mark.Forget(shard.lane().raise(Tombstone.of(PLACEMENT, List.of(1L)))));
     shard.settle();
 

@@ -44,14 +44,14 @@ class UnsavedChunkTest {
   }
 
   @Test
-  void itsLossStopsNoShard() {
+  void theLossOfAnUnsavedChunkStopsNoShard() {
     shard.loseStaging();
 
     assertThatCode(this::takeOver).doesNotThrowAnyException();
   }
 
   @Test
-  void norItsTable() {
+  void theLossOfAnUnsavedChunkDoesNotStopItsTable() {
     shard.loseStaging();
     takeOver();
     shard.insertWithoutCommit("b");

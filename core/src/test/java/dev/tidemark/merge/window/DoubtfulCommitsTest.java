@@ -11,7 +11,7 @@ class DoubtfulCommitsTest {
   private final DoubtfulCommits doubtful = new DoubtfulCommits();
 
   @Test
-  void thoseOfAnOutageTakeLittleRoomAndStayWhileAnyIsUnseen() {
+  void theDoubtfulCommitsOfAnOutageTakeLittleRoomAndStayWhileAnyIsUnseen() {
     commit(1_000_000, 1000);
     assertThat(doubtful.spans()).isLessThan(2000);
 
@@ -24,7 +24,7 @@ class DoubtfulCommitsTest {
   }
 
   @Test
-  void thoseBetweenTwoHeartbeatsAreToldApart() {
+  void theDoubtfulCommitsBetweenTwoHeartbeatsAreToldApart() {
     commit(100_000, 10);
     doubtful.logged(new Token(100_001, List.of(70_000L)));
     assertThat(doubtful.fromPos()).isEqualTo(70_000);

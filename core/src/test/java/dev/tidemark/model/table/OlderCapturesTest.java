@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OlderCapturesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theirAbsenceMeansTheOlderKeysAndLanes(boolean newer) {
+  void aStartWithoutTheNewerFieldsMeansTheOlderKeysAndLanes(boolean newer) {
     Capture sample = Samples.capture(Samples.placement("p", "t", 0, 1), Format.DEBEZIUM);
     Settings settings =
         new Settings(

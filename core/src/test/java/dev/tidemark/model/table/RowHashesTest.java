@@ -34,7 +34,8 @@ class RowHashesTest {
 
   @ParameterizedTest
   @CsvSource({"numeric,false", "numeric,true", "'numeric(9,2)',false", "text,false"})
-  void norDoTrailingZerosWhateverTheTypeAndTheSettings(String type, boolean decimalStrings) {
+  void trailingZerosInAKeyDoNotCountWhateverTheTypeAndTheSettings(
+      String type, boolean decimalStrings) {
     Capture integers = started(shape("bigint", List.of(0), "id"), PLACEMENT, false);
     Capture capture = started(shape(type, List.of(0), "id"), PLACEMENT, decimalStrings);
     for (int id = -50; id < 50; id++) {

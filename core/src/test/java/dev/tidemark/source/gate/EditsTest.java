@@ -41,7 +41,7 @@ class EditsTest {
   }
 
   @Test
-  void soDoesOneThatNoGateHasKnownAsAfterAGapOrALostCatalog() {
+  void aTableThatNoGateHasKnownWaitsAfterAGapOrALostCatalog() {
     log.configure(Map.of("cards", Set.of("pan")));
     TableColumns found = table(7, "cards 1:id 2:old 3:pan");
 
@@ -53,7 +53,7 @@ class EditsTest {
   }
 
   @Test
-  void soDoesOneThatTakesANameJustAfterTheGatesWereLost() {
+  void aTableThatTakesANameJustAfterTheGatesWereLostWaits() {
     log.all().noteLoss();
     log.configure(Map.of("cards", Set.of("pan")));
 
@@ -62,7 +62,7 @@ class EditsTest {
   }
 
   @Test
-  void soDoesOneThatIsBornBeforeTheRestrictedOnesHaveBeenLookedAt() {
+  void aTableThatIsBornBeforeTheRestrictedOnesHaveBeenLookedAtWaits() {
     log.configure(Map.of("cards", Set.of("pan")));
     log.start(table(7, "cards 1:id 2:pan"));
     log.stored.forgetRelations();

@@ -83,7 +83,7 @@ class LogGatesTest {
   }
 
   @Test
-  void soDoThoseFromBeforeAnExcludedOneWasRenamed() {
+  void rowsFromBeforeAnExcludedColumnWasRenamedPass() {
     list("card");
     TableColumns renamed = table(7, "cards 1:id 2:note 3:card");
 
@@ -278,7 +278,7 @@ class LogGatesTest {
   }
 
   @Test
-  void oneThatIsInTheSameDatabaseWithAllItsIdsAndNamesDoesNotWait() {
+  void aTableThatIsInTheSameDatabaseWithAllItsIdsAndNamesDoesNotWait() {
     TableColumns honest = table(8, "honest 1:id 2:pan");
     log.start(honest);
     log.stored.forgetRelations();
@@ -311,7 +311,7 @@ class LogGatesTest {
 
   /** On a restored Kafka, a coordinator can take the pipeline for new until a relay halts it. */
   @Test
-  void suchASightVouchesForNothingInANewEpoch() {
+  void aNodesFirstSightOfATableVouchesForNothingInANewEpoch() {
     TableColumns late = table(8, "late<cards 1:id 2:old 3:pan");
     log.reviseGates(
         List.of(GateHistory.ofSight(8, log.all().latest().next(late, Occasion.Edit.plain(8)))));
@@ -344,7 +344,7 @@ class LogGatesTest {
   }
 
   @Test
-  void norDoesAGapBeforeItIsTakenOver() {
+  void aGapDoesNotReplaceAnEarlierEpochsGateBeforeThatIsTakenOver() {
     TableColumns renamed = table(7, "cards 1:id 2:note 3:old 4:pan");
     log.alter(renamed);
     log.define(renamed, Occasion.Edit.of(7, List.of(3), List.of()));

@@ -35,7 +35,7 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  void andItsSecretStaysOutUnderAnotherName() {
+  void aFirstTablesSecretStaysOutUnderAnotherNameAfterARestartOfTheSource() {
     sightAndRebind(History.FIRST);
     TableColumns disguised = table(7, "cards 1:id 2:note 3:pan");
     log.start(disguised);
@@ -44,7 +44,7 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  void butNoSightOutlastsAnOperatorsEpoch() {
+  void noFirstSightOfATableOutlastsAnOperatorsEpoch() {
     sightAndRebind(History.FIRST.with(Halt.ofAll("begun")));
     log.start(CARDS);
 

@@ -28,13 +28,13 @@ class NewTablesTest {
   }
 
   @Test
-  void oneWithNoDeniedNameHasEventsAtOnce() {
+  void aNewTableWithNoDeniedNameHasEventsAtOnce() {
     assertThat(log.create(PLAIN)).isEqualTo(Passage.WHOLE);
     assertThat(log.write(PLAIN)).isEqualTo("id text");
   }
 
   @Test
-  void oneWithADeniedNameWaitsForASection() {
+  void aNewTableWithADeniedNameWaitsForASection() {
     assertThat(log.create(COPY).refusal()).contains("s.backup has the column pan");
     log.edit(COPY);
     assertThat(log.write(COPY)).startsWith("refused");
@@ -45,7 +45,7 @@ class NewTablesTest {
   }
 
   @Test
-  void orForAllowWhichARenameDoesNotReplace() {
+  void aNewTableWithADeniedNameWaitsForAllowWhichARenameDoesNotReplace() {
     log.create(COPY);
     TableColumns renamed = table(8, "backup 1:id 2:number");
     assertThat(log.alter(renamed).refusal()).isNotNull();
@@ -55,7 +55,7 @@ class NewTablesTest {
   }
 
   @Test
-  void itsNamesAreTestedAgainWhenItGainsOrRenamesAColumn() {
+  void aNewTablesNamesAreTestedAgainWhenItGainsOrRenamesAColumn() {
     log.create(PLAIN);
     assertThat(log.alter(table(8, "plain 1:id 2:text 3:pan")).refusal()).isNotNull();
     log.create(table(9, "other 1:id 2:text"));
@@ -63,19 +63,19 @@ class NewTablesTest {
   }
 
   @Test
-  void oneThatAppearedInAGapWaitsWhateverItsNames() {
+  void aTableThatAppearedInAGapWaitsWhateverItsNames() {
     assertThat(log.write(PLAIN)).startsWith("refused");
     assertThat(log.edit(PLAIN).refusal()).contains("tidemark allow s.plain");
   }
 
   @Test
   @KnownIssue("the gap may hide that one of its columns had an excluded name")
-  void oneThatNeverHadAnExcludedColumnNeedsNoOperator() {
+  void aTableFromAGapThatNeverHadAnExcludedColumnNeedsNoOperator() {
     assertThat(log.edit(PLAIN).refusal()).isNull();
   }
 
   @Test
-  void evenIfItIsRenamedBeforeTheCoordinatorHasSeenIt() {
+  void aTableFromAGapWaitsEvenIfItIsRenamedBeforeTheCoordinatorHasSeenIt() {
     assertThat(log.arriveAgain(PLAIN).refusal()).contains("tidemark allow s.plain");
     TableColumns swapped = table(9, "cards 1:id 2:old 3:pan");
     assertThat(log.arriveAgain(swapped).refusal()).contains("called id or old");
@@ -86,14 +86,14 @@ class NewTablesTest {
   }
 
   @Test
-  void orGainsAColumnThatHasNoGrantYet() {
+  void aTableFromAGapWaitsEvenIfItGainsAColumnThatHasNoGrantYet() {
     log.alter(table(8, "plain 1:id 2:text!"));
 
     assertThat(log.edit(PLAIN).refusal()).contains("tidemark allow s.plain");
   }
 
   @Test
-  void oneThatIsMovedInUnderAListWaits() {
+  void aTableThatIsMovedInUnderAListWaits() {
     TableColumns moved = table(8, "cards 1:id 2:old 3:pan");
     assertThat(log.moveIn(moved).refusal()).contains("called id or old");
 
@@ -102,14 +102,14 @@ class NewTablesTest {
   }
 
   @Test
-  void alsoIfItComesUnderThatListOnlyLater() {
+  void aTableThatIsMovedInAndComesUnderAListOnlyLaterWaits() {
     log.moveIn(table(8, "shadow 1:id 2:old 3:pan"));
 
     assertThat(log.arriveAgain(table(8, "cards 1:id 2:old 3:pan")).refusal()).contains("old");
   }
 
   @Test
-  void butNotOneThatNoListConcernsNorAPartitionBesideCapturedOnes() {
+  void aMovedTableThatNoListConcernsOrAPartitionBesideCapturedOnesDoesNotWait() {
     assertThat(log.moveIn(PLAIN)).isEqualTo(Passage.WHOLE);
     assertThat(log.moveIn(table(9, "cards_2<cards 1:id 2:pan")).refusal()).isNull();
     assertThat(log.purgeBelow(9)).isZero();
@@ -126,7 +126,7 @@ class NewTablesTest {
 
   @Test
   @KnownIssue("a secret that was renamed before a first start is emitted unless it is listed")
-  void soDoesARestrictedOneOfAPipelineThatHasLostEveryRecord() {
+  void aRestrictedTableOfAPipelineThatHasLostEveryRecordWaits() {
     ScriptedLog anew = new ScriptedLog();
     anew.configure(Map.of("cards", Set.of("pan")));
     TableColumns renamed = table(7, "cards 1:id 2:old 3:pan");
@@ -143,7 +143,7 @@ class NewTablesTest {
   }
 
   @Test
-  void andANewEpochToo() {
+  void aSecretsNewNameOutlastsItsLastPartitionAndANewEpoch() {
     dropThePartitionAfterARename();
     log.stored.forgetRelations();
 
@@ -168,7 +168,7 @@ class NewTablesTest {
   }
 
   @Test
-  void norAreDroppedOnesThoughTheyHadTheSameNames() {
+  void droppedPartitionsAreNoSiblingsThoughTheyHadTheSameNames() {
     log.gates.begin(log.pos + 1);
     log.gates.dropped(7);
 
@@ -252,7 +252,7 @@ class NewTablesTest {
   }
 
   @Test
-  void oneThatTakesARestrictedNameTakesItsSection() {
+  void aTableThatTakesARestrictedNameTakesItsSection() {
     log.create(table(8, "shadow 1:id 2:pan"));
     TableColumns swapped = table(8, "cards 1:id 2:pan");
 
@@ -261,7 +261,7 @@ class NewTablesTest {
   }
 
   @Test
-  void butNotForAColumnThatHadADeniedName() {
+  void aTableTakesNoSectionForAColumnThatHadADeniedName() {
     log.create(table(8, "shadow 1:id 2:pan"));
     log.alter(table(8, "shadow 1:id 2:old 3:pan"));
     TableColumns swapped = table(8, "cards 1:id 2:old 3:pan");
@@ -299,7 +299,7 @@ class NewTablesTest {
   }
 
   @Test
-  void thatSectionDoesNotLetInWhatItsOriginalDeniesUnlisted() {
+  void aSectionDoesNotLetInWhatItsOriginalDeniesUnlisted() {
     log.alter(table(7, "cards_1<cards 1:id 2:old 3:pan"));
     log.create(table(8, "shadow 1:id 2:old 3:pan"));
     log.create(table(9, "cards_2 1:id 2:old 3:pan"));
@@ -311,7 +311,7 @@ class NewTablesTest {
   }
 
   @Test
-  void oneThatLacksWhatItsSectionListsWaits() {
+  void aNewTableThatLacksWhatItsSectionListsWaits() {
     assertThat(log.create(table(8, "cards 1:id 2:number")).refusal())
         .contains("s.cards has no column pan");
   }

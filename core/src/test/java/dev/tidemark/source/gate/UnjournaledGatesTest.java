@@ -42,7 +42,7 @@ class UnjournaledGatesTest {
   }
 
   @Test
-  void soDoesWhatTheFirstStartSaw() {
+  void whatTheFirstStartSawStaysOut() {
     log.reviseGates(
         List.of(GateHistory.ofSight(7, log.all().latest().next(CARDS, Occasion.Edit.plain(7)))));
     log.define(RENAMED, Occasion.Edit.plain(7));
@@ -74,7 +74,7 @@ class UnjournaledGatesTest {
   }
 
   @Test
-  void norDoesOneThatWasCapturedBeforeAnyExclusion() {
+  void aTableThatWasCapturedBeforeAnyExclusionLosesNoEvent() {
     log.routes.put(7L, Set.of(CARDS.name()));
     exclude();
     log.start(CARDS);

@@ -26,7 +26,7 @@ class CatchUpTest {
   }
 
   @Test
-  void norIsOneThatOvertakesTheReader() {
+  void aTrimThatOvertakesTheReaderIsNoProgress() {
     catchUp.rewind(ALL);
     catchUp.rewind(ALL);
     assertThat(catchUp.isDone()).isFalse();

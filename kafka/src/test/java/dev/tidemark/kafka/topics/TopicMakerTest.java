@@ -30,7 +30,7 @@ class TopicMakerTest {
   }
 
   @Test
-  void norDoesOneForMorePartitions() {
+  void noRequestForMorePartitionsPassesTheControllersLimit() {
     var growth =
         IntStream.range(0, 200)
             .mapToObj(index -> Map.entry("t" + index, NewPartitions.increaseTo(1000)))

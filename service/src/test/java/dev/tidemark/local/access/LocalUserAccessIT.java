@@ -90,7 +90,7 @@ class LocalUserAccessIT {
 
   /** The address is one that is set aside for documentation, and nothing connects to it. */
   @Test
-  void itOpensToTheNetworkOnlyIfTheConfigSaysSo() {
+  void theBrokerOpensToTheNetworkOnlyIfTheConfigSaysSo() {
     InetSocketAddress outside = InetSocketAddress.createUnresolved("192.0.2.1", 9092);
     assertThatThrownBy(() -> LocalUserAccess.requireConsent(outside, List.of("4001")))
         .hasMessageContaining("embedded_users = [\"*\"]");

@@ -71,7 +71,7 @@ class GiantShardTest implements ShardLog {
 
   @Test
   @Tag("long")
-  void alsoAtAMillionChunks() {
+  void theCheckpointFollowsTheTablesAtAMillionChunks() {
     copy(1_000_000);
   }
 

@@ -59,7 +59,7 @@ class AdministratorsRightsIT {
   }
 
   @Test
-  void oneThatCannotBeKeptFromFiringStopsTidemarksCommands() {
+  void anAuditThatCannotBeKeptFromFiringStopsTidemarksCommands() {
     database.execute(script(), "ALTER EVENT TRIGGER audit ENABLE ALWAYS");
 
     application.execute("SET client_min_messages = error", "CREATE TABLE t (n int)");
@@ -102,7 +102,7 @@ class AdministratorsRightsIT {
 
   /** psql goes on after an error, unless it is told otherwise. */
   @Test
-  void norOneInASchemaThatHasTakenTheNameOfTidemarks() {
+  void theScriptCallsNoNamesakeInASchemaThatHasTakenTheNameOfTidemarks() {
     application.execute(
         names.sql(
             """

@@ -115,7 +115,7 @@ class ArrivalsIT {
           CREATE TABLE tmp_b (n int) | ALTER TABLE tmp_b RENAME TO tmp_a | ALTER TABLE tmp_a RENAME TO t; ALTER TABLE t ADD m int | t ELSEWHERE
           SELECT 1 | CREATE TABLE tmp_a (n int) PARTITION BY LIST (n); CREATE TABLE t PARTITION OF tmp_a DEFAULT | ALTER TABLE tmp_a RENAME TO whole | t NONE
           """)
-  void soItIsUnderASnapshotThatLacksAnothersCommand(
+  void aTableIsLoggedUnderASnapshotThatLacksAnothersCommand(
       String earlier, String unseen, String ddl, String arrivals) {
     run(BY_DEFAULT, earlier, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
     another().execute(unseen);
@@ -129,7 +129,7 @@ class ArrivalsIT {
   }
 
   @Test
-  void andIfItsRenameHasWaitedForTheTransactionThatMadeIt() {
+  void aRenameThatHasWaitedForTheTransactionThatMadeItsTableIsAnnounced() {
     run(BY_DEFAULT, "CREATE TABLE a (n int)");
     TestDatabase.Client first =
         another().execute("BEGIN", "ALTER TABLE a RENAME TO b", "CREATE TABLE a (n int)");
@@ -170,7 +170,7 @@ class ArrivalsIT {
         "ALTER TABLE shown.mid RENAME TO tmp_mid",
         "DROP SCHEMA hidden CASCADE; ALTER SCHEMA shown RENAME TO hidden"
       })
-  void andIsNoLongerLoggedOnceOneIs(String ddl) {
+  void aPartitionIsNoLongerLoggedOnceAnExcludedTableIsAboveIt(String ddl) {
     run(BY_DEFAULT, "CREATE SCHEMA hidden CREATE TABLE whole (n int) PARTITION BY LIST (n)");
     run("CREATE SCHEMA shown CREATE TABLE mid (n int) PARTITION BY LIST (n)");
     run("CREATE TABLE t PARTITION OF shown.mid DEFAULT", "INSERT INTO t VALUES (1)");
@@ -206,7 +206,7 @@ class ArrivalsIT {
   }
 
   @Test
-  void alsoIfItsTransactionHasMadeItsConstraintsImmediate() {
+  void aNewTablesSchemaCountsAsItStandsThoughItsTransactionHasMadeItsConstraintsImmediate() {
     run(BY_DEFAULT, "CREATE SCHEMA s", "GRANT USAGE ON SCHEMA s TO @");
     TestDatabase.Client maker =
         another().execute("BEGIN", "CREATE TABLE s.t (n int)", "SET CONSTRAINTS ALL IMMEDIATE");
@@ -269,7 +269,7 @@ class ArrivalsIT {
   }
 
   @Test
-  void oneThatJoinsItOnlyWithinATransactionLosesNoChange() {
+  void aPartitionThatJoinsAnExcludedTableOnlyWithinATransactionLosesNoChange() {
     run(BY_DEFAULT, "CREATE TABLE whole (n int) PARTITION BY LIST (n)");
     run("CREATE TABLE t PARTITION OF whole DEFAULT");
 

@@ -70,7 +70,7 @@ class AuditTriggersIT {
   }
 
   @Test
-  void soDoesAVirtualColumn() {
+  void aVirtualColumnFailsWithTheCauseIfItsTableCannotLeaveThePublication() {
     assumeTrue(SERVER.majorVersion() >= 18);
     audit("ddl_command_end", LOG_IT);
     database.execute(ALWAYS);
@@ -82,7 +82,7 @@ class AuditTriggersIT {
   }
 
   @Test
-  void itLeavesIfThatTriggerCanBeKeptFromFiring() {
+  void aTableLeavesThePublicationIfAFailingTriggerCanBeKeptFromFiring() {
     audit("ddl_command_end", LOG_IT);
 
     administrator.run(LOSE_THE_IDENTITY);
@@ -92,7 +92,7 @@ class AuditTriggersIT {
   }
 
   @Test
-  void andANewTableJoinsIt() {
+  void aNewTableJoinsThePublicationIfAFailingTriggerCanBeKeptFromFiring() {
     audit("ddl_command_end", LOG_IT);
 
     assertThatANewTableIsLogged();
@@ -100,7 +100,7 @@ class AuditTriggersIT {
 
   @Test
   @KnownIssue("an event trigger that always fires, and fails on Tidemark's DDL, fails a new table")
-  void soItDoesIfThatTriggerAlwaysFires() {
+  void aNewTableJoinsThePublicationThoughAFailingTriggerAlwaysFires() {
     audit("ddl_command_end", LOG_IT);
     database.execute(ALWAYS);
 

@@ -215,7 +215,7 @@ class ColumnGrantsIT {
   }
 
   @Test
-  void soItDoesIfARightGoesWithOwnership() {
+  void aNodeNoticesIfARightGoesWithOwnership() {
     database.execute(
         "REVOKE ALL ON t FROM " + administrator.role(),
         "ALTER TABLE t OWNER TO " + administrator.role());
@@ -291,7 +291,7 @@ class ColumnGrantsIT {
         "ALTER TABLE u SET SCHEMA a; ALTER TABLE a.u SET SCHEMA b",
         CLOSE_THE_SCHEMA + "; ALTER TABLE u RENAME TO v; GRANT USAGE ON SCHEMA public TO @role"
       })
-  void soDoesOneThatIsMovedInOtherWays(String commands) {
+  void aTableThatIsMovedToAClosedSchemaInOtherWaysKeepsTheEventsBeforeThat(String commands) {
     database.execute(
         "DROP TABLE t; CREATE SCHEMA a; CREATE SCHEMA b",
         "CREATE TABLE u (id int); ALTER TABLE u REPLICA IDENTITY FULL",
@@ -329,7 +329,7 @@ class ColumnGrantsIT {
         "REVOKE ALL ON t FROM @role; @write; DROP TABLE t; CREATE TABLE t (id int)",
         "REVOKE ALL ON t FROM @role; @write; ALTER TABLE t DROP id; GRANT SELECT ON t TO @role"
       })
-  void soDoesOneThatIsRevokedAndDroppedInOneTransaction(String commands) {
+  void aColumnThatIsRevokedAndDroppedInOneTransactionNeedsAGrantToo(String commands) {
     database.execute("GRANT SELECT ON t TO " + administrator.role());
 
     List<Event> events = logOf("BEGIN", withWrite(commands), "COMMIT");
@@ -339,12 +339,12 @@ class ColumnGrantsIT {
   }
 
   @Test
-  void alsoIfItWasPublishedAfterThatTransactionBegan() {
+  void aRevokedAndDroppedColumnNeedsAGrantIfItsTableWasPublishedAfterThatTransactionBegan() {
     assertThat(rowsOfALateTableThatIsRevokedAndDropped("READ COMMITTED")).isEmpty();
   }
 
   @Test
-  void alsoIfItWasPublishedAfterThatTransactionsSnapshot() {
+  void aRevokedAndDroppedColumnNeedsAGrantIfItsTableWasPublishedAfterThatTransactionsSnapshot() {
     assertThat(rowsOfALateTableThatIsRevokedAndDropped("REPEATABLE READ")).isEmpty();
   }
 
@@ -426,7 +426,7 @@ class ColumnGrantsIT {
   }
 
   @Test
-  void soDoesOneFromTidemarksRole() {
+  void aRevokeFromTidemarksRoleLetsALoopAlterEveryTable() {
     assertThatCode(() ->
             database.execute(
                 "REVOKE ALL ON t FROM %s; %s".formatted(administrator.role(), ALTER_EVERY_TABLE)))

@@ -174,7 +174,7 @@ class ConnectionLimitIT {
 
   @Test
   @KnownIssue("a relay that wakes in the middle of connecting adds a WAL sender for a moment")
-  void itHoldsThoughARelayWakesAfterItsSuccessorHasStarted() {
+  void theLimitHoldsThoughARelayWakesAfterItsSuccessorHasStarted() {
     database.execute(source.admin().setUpScript());
     CompletableFuture<Void> frozen = new CompletableFuture<>();
     CompletableFuture<Void> thaw = new CompletableFuture<>();

@@ -87,7 +87,7 @@ class CopiedSlotIT {
   }
 
   @Test
-  void soItIsIfTheAdministratorMayNotListSnapshots() {
+  void aSyncedSlotThatWouldMissDdlIsReplacedThoughTheAdministratorMayNotListSnapshots() {
     forbidListing();
     syncAmidDdl();
 

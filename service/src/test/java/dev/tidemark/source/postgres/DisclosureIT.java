@@ -83,7 +83,7 @@ class DisclosureIT {
   }
 
   @Test
-  void thatHoldsFromTheFirstRowAfterAMigrationAndAfterItsRollback() {
+  void aGeneratedColumnIsExcludedFromTheFirstRowAfterAMigrationAndAfterItsRollback() {
     Shape shape = people();
     database.execute(
         "BEGIN",

@@ -29,7 +29,7 @@ class ForgedDdlIT {
           "'cause', 'DEFINITION', 'relation', id");
 
   @Test
-  void thatCostsCopiesAndNoWrongRow() {
+  void forgedDdlCostsCopiesAndNoWrongRow() {
     List<Table> tables = Tidewater.tables(LIES.size(), 3_000);
     try (Rig rig = Rig.on(TestSource.Kind.POSTGRES).nodes(1).tables(tables).build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();

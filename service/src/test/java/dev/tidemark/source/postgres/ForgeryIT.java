@@ -81,7 +81,7 @@ class ForgeryIT {
           E | [null]
           E | [{"relation": 1}]
           """)
-  void soDoesOneThatLacksAFieldThoughTheReceiptsAreLost(String kind, String json) {
+  void aMessageThatLacksAFieldCostsAGapThoughTheReceiptsAreLost(String kind, String json) {
     database.events();
     database.disconnect();
     long forged = forge(kind, "bytea " + Names.literal(json));
@@ -91,7 +91,7 @@ class ForgeryIT {
   }
 
   @Test
-  void andAWellFormedOne() {
+  void aWellFormedForgeryCostsAGapOnceTheReceiptsAreLost() {
     Shape shape = capturedWithNoRelay();
     long forged =
         forge("D", "bytea '{\"cause\": \"VALUES\", \"relation\": " + shape.relation() + "}'");

@@ -180,7 +180,7 @@ class GivingWayIT {
   /** The new index of its values out of line could lack some that the scan sees. */
   @Test
   @KnownIssue("a scan starts over at each concurrent rebuild of its own table's indexes")
-  void soItDoesWithARebuildOfItsOwnTable() {
+  void theScanThatFollowsKeepsItsRowsThroughARebuildOfItsOwnTable() {
     loseAScan();
     Snapshot scan = connect("node").snapshot(shape);
     scan.share();

@@ -49,7 +49,7 @@ class HugeRowIT {
   }
 
   @Test
-  void soItDoesWithoutALookIfThatWouldRunItsOwnersFunction() {
+  void checkLeavesATableAloneWithoutALookIfThatWouldRunItsOwnersFunction() {
     Spy owner = Spy.in(DATABASE);
     DATABASE.execute("ALTER TABLE t OWNER TO " + owner.client().query("SELECT current_user"));
     owner.execute("CREATE INDEX odd ON t ((n + spy()))");
@@ -63,7 +63,7 @@ class HugeRowIT {
 
   @Test
   @KnownIssue("a row that grows past 1 GB in a captured table can be neither updated nor deleted")
-  void itCanBeUpdatedInATableThatIsCaptured() {
+  void aHugeRowCanBeUpdatedInATableThatIsCaptured() {
     DATABASE.capture("t");
 
     assertThatCode(() -> DATABASE.execute("UPDATE t SET n = 3")).doesNotThrowAnyException();

@@ -152,7 +152,8 @@ class InstallationUpgradeIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"LOGIN", "NOLOGIN"})
-  void butNotOneThatAReaderOfTheSecretHasForged(String login) throws IOException {
+  void aMarkWithoutAKeyThatAReaderOfTheSecretHasForgedDoesNotCount(String login)
+      throws IOException {
     forgeAMarkInTheBacklog(login);
 
     try {
@@ -167,7 +168,7 @@ class InstallationUpgradeIT {
 
   @Test
   @KnownIssue("a forgery in an old release's log is believed if no role can read the secret by now")
-  void norOneThatAFormerReaderHas() throws IOException {
+  void aMarkWithoutAKeyThatAFormerReaderOfTheSecretHasForgedDoesNotCount() throws IOException {
     forgeAMarkInTheBacklog("NOLOGIN");
     run("REVOKE pg_read_all_data FROM @name@_reader");
 
@@ -256,7 +257,7 @@ class InstallationUpgradeIT {
   }
 
   @Test
-  void soIsOneWhoseTriggerForNewTablesIsOff() throws IOException {
+  void aLogWhoseTriggerForNewTablesWasOffIsStillPassedOver() throws IOException {
     long start = install("0.6.0", "postgres");
     run("ALTER EVENT TRIGGER @name@_new DISABLE");
 

@@ -51,7 +51,7 @@ class KeptRequestsIT {
   }
 
   @Test
-  void oneThatIsStillInTheLogComesOnce() {
+  void aRequestThatIsStillInTheLogComesOnce() {
     request(1);
     database.source().tail("relay").close();
 
@@ -59,7 +59,7 @@ class KeptRequestsIT {
   }
 
   @Test
-  void oneThatWasConfirmedDoesNotComeAgain() {
+  void aRequestThatWasConfirmedDoesNotComeAgain() {
     request(1);
     assertThat(requests()).containsExactly(1);
     LogTail tail = database.log().tail();
@@ -84,7 +84,7 @@ class KeptRequestsIT {
   }
 
   @Test
-  void norARelayWhoseRoleHasANewName() {
+  void aFailingEventTriggerStopsNoRelayWhoseRoleHasANewName() {
     database.execute(names.sql("COMMENT ON FUNCTION @name@.capture_role IS 'former'"));
     addEventTrigger("RAISE 'no'");
     request(1);
@@ -93,7 +93,7 @@ class KeptRequestsIT {
   }
 
   @Test
-  void norARelayWithNewPatterns() {
+  void aFailingEventTriggerStopsNoRelayWithNewPatterns() {
     database.execute(names.sql("SELECT @name@.select_tables('{public.former}', '{}')"));
     addEventTrigger("RAISE 'no'");
     String included = names.sql("SELECT @name@.selection() ->> 'include'");
@@ -110,7 +110,7 @@ class KeptRequestsIT {
   }
 
   @Test
-  void norOneThatMustAcceptANewGuard() {
+  void aFailingEventTriggerStopsNoRelayThatMustAcceptANewGuard() {
     addEventTrigger("RAISE 'no'");
     long start = 0;
     for (int round = 0; round < 2; round++) {
@@ -175,7 +175,7 @@ class KeptRequestsIT {
 
   @Test
   @KnownIssue("a waiting request is lost if the source crashes and the slot is lost too")
-  void oneOutlastsACrashAndTheSlot() {
+  void aRequestOutlastsACrashAndTheSlot() {
     try (PostgresServer server = PostgresServer.start();
         TestDatabase crashing = new TestDatabase(server)) {
       crashing.events();

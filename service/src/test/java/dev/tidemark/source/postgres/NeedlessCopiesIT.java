@@ -99,7 +99,7 @@ class NeedlessCopiesIT {
 
   @Test
   @KnownIssue("after NO INHERIT, the new file of a table with no TOAST table passes for new rows")
-  void soDoesOneWithNoToastTableThatIsMoved() {
+  void aChildWithNoToastTableThatLeavesItsParentAndIsMovedIsNotCopiedAgain() {
     database.execute(
         "CREATE TABLE parent (id int)", "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent)");
     Shape shape = database.capture("child");

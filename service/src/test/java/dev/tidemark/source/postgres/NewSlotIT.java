@@ -41,7 +41,7 @@ class NewSlotIT {
   }
 
   @Test
-  void itsMakingHoldsUpNoIndexBuild() {
+  void theMakingOfASlotHoldsUpNoIndexBuild() {
     Client open = begin();
     var relay = inBackground(database::log);
     awaitBlockedBy(open);
@@ -60,7 +60,7 @@ class NewSlotIT {
   }
 
   @Test
-  void soHasOneThatWasMadeByHandAfterALoss() {
+  void aSlotThatWasMadeByHandAfterALossHasANewTablesChanges() {
     makeByHandAfterALoss();
 
     assertFollows(database.log());

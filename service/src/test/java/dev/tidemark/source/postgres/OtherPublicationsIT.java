@@ -128,7 +128,7 @@ class OtherPublicationsIT {
 
   @ParameterizedTest
   @MethodSource("clashes")
-  void soDoesOneThatWasRevokedAndExcludedSince(String clash) {
+  void aTableThatWasRevokedAndExcludedSinceGivesWayToALaterClash(String clash) {
     captureAndRevoke();
     exclude("public.people");
 
@@ -146,7 +146,7 @@ class OtherPublicationsIT {
   }
 
   @Test
-  void soItIsInOneThatIsExcludedToo() {
+  void aClashThatNoCommandBroughtIsMendedInARevokedAndExcludedTable() {
     captureAndRevoke();
 
     assertThat(identityAfterAnUpgradeThatExcludes("public.people")).isEqualTo("d");
@@ -154,7 +154,7 @@ class OtherPublicationsIT {
 
   @Test
   @KnownIssue("nothing records the tables that left under a release before 0.7.0")
-  void evenIfItLeftUnderAnEarlierRelease() {
+  void aClashThatNoCommandBroughtIsMendedInATableThatLeftUnderAnEarlierRelease() {
     captureAndRevoke();
     database.execute(
         Names.of(database.name).sql("COMMENT ON FUNCTION @name@.former_tables IS NULL"));
@@ -163,7 +163,7 @@ class OtherPublicationsIT {
   }
 
   @Test
-  void butNotInSomebodyElsesTable() {
+  void aClashIsNotMendedInSomebodyElsesTable() {
     replaceByAnothersTable();
 
     assertThat(identityAfterAnUpgradeThatExcludes("public.people")).isEqualTo("f");
@@ -180,14 +180,14 @@ class OtherPublicationsIT {
 
   @ParameterizedTest
   @MethodSource("clashes")
-  void soItIsIfTheTableWasRevoked(String clash) {
+  void aClashIsRefusedIfTheTriggersMayNotAlterARevokedTable(String clash) {
     captureAndRevoke();
 
     assertRefusedWithoutTheRightToAlter(clash);
   }
 
   @Test
-  void orExcluded() {
+  void aClashIsRefusedIfTheTriggersMayNotAlterAnExcludedTable() {
     administrator.setUp();
     exclude("public.people");
 
@@ -195,7 +195,7 @@ class OtherPublicationsIT {
   }
 
   @Test
-  void orBoth() {
+  void aClashIsRefusedIfTheTriggersMayNotAlterARevokedAndExcludedTable() {
     captureAndRevoke();
     exclude("public.people");
 
@@ -203,7 +203,7 @@ class OtherPublicationsIT {
   }
 
   @Test
-  void butNotForSomebodyElsesTable() {
+  void aClashIsNotRefusedForSomebodyElsesTable() {
     replaceByAnothersTable();
     exclude("public.people");
     loseTheRightToAlter();
@@ -217,7 +217,7 @@ class OtherPublicationsIT {
   }
 
   @Test
-  void soTheyDoIfItsColumnsLackThePrimaryKey() throws SQLException {
+  void writersGoOnWhileAClashWhoseColumnsLackThePrimaryKeyIsUncommitted() throws SQLException {
     database.execute("ALTER TABLE people ALTER mail SET NOT NULL, ADD UNIQUE (mail)");
     assertThatWritersGoOnBeside("mail");
   }
@@ -258,7 +258,7 @@ class OtherPublicationsIT {
 
   @Test
   @KnownIssue("a later subscription that finds rows by an index halts on the full identity")
-  void soDoesOneThatIsMadeAfterTheSetUp() {
+  void aSubscriptionThatIsMadeAfterTheSetUpGoesOn() {
     try (TestDatabase publisher = new TestDatabase(SERVER)) {
       database.execute(FED);
       administrator.setUp();

@@ -113,7 +113,7 @@ class OverlappingDdlIT {
   }
 
   @Test
-  void soCanOneThatLosesItsIndexAfterItsPublicationWasBusy() {
+  void aTableThatLosesItsIndexAfterItsPublicationWasBusyCanStillBeUpdated() {
     assumeTrue(SERVER.majorVersion() >= 15, "version 14 does not lock a publication");
     database.execute("ALTER TABLE t ALTER n SET NOT NULL", "CREATE UNIQUE INDEX i ON t (n)");
     String add = Names.of(database.name).sql("ALTER PUBLICATION @name@ ADD TABLE one");
@@ -290,13 +290,13 @@ class OverlappingDdlIT {
   }
 
   @Test
-  void soItIsIfItsTransactionThenMakesItsConstraintsImmediate() {
+  void aNewLabelIsAnnouncedWithTheFinalColumnsThoughItsTransactionMakesItsConstraintsImmediate() {
     addALabelBesideAColumn("SET CONSTRAINTS ALL IMMEDIATE", "COMMIT");
   }
 
   @Test
   @KnownIssue("a new label's tables are described too early if its transaction is prepared")
-  void soItIsIfDeferredTriggersFireBeforeTheCommit() {
+  void aNewLabelIsAnnouncedWithTheFinalColumnsThoughDeferredTriggersFireBeforeTheCommit() {
     addALabelBesideAColumn("PREPARE TRANSACTION 'label'", "COMMIT PREPARED 'label'");
   }
 

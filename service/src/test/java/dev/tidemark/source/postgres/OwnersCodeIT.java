@@ -108,7 +108,7 @@ class OwnersCodeIT {
   }
 
   @Test
-  void soIsOneWhoseFunctionAnAdministratorHasTakenOver() {
+  void aTableWhoseFunctionAnAdministratorHasTakenOverIsReadInRanges() {
     owner.execute(INDEX);
     Shape shape = capture();
     assertThatThrownBy(() -> readARange(shape)).isInstanceOf(TableException.class);
@@ -141,7 +141,7 @@ class OwnersCodeIT {
   }
 
   @Test
-  void suchDdlDoesNotWaitForItsLike() {
+  void ddlThatBringsAnOwnersCodeDoesNotWaitForOtherSuchDdl() {
     capture();
     owner.execute("BEGIN", INDEX);
 

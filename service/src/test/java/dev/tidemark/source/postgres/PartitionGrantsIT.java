@@ -68,7 +68,7 @@ class PartitionGrantsIT {
   }
 
   @Test
-  void norDoesThatParentsEmptySibling() {
+  void anEmptySiblingOfAPartitionsParentDoesNotKeepItsSchemaClosed() {
     database.execute(
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,
         "CREATE SCHEMA parts",
@@ -81,7 +81,7 @@ class PartitionGrantsIT {
   }
 
   @Test
-  void norDoesAnEmptyPartOfAnotherCapturedTable() {
+  void anEmptyPartOfAnotherCapturedTableDoesNotKeepASchemaClosed() {
     makeLeafBesideAnEmptyPartOfAnotherTable("");
     database.execute("CREATE TABLE parts.other_leaf PARTITION OF parts.other_rest DEFAULT");
 
@@ -129,7 +129,7 @@ class PartitionGrantsIT {
   }
 
   @Test
-  void soDoesATableThatTheSameTransactionHasMovedThere() {
+  void aTableThatTheSameTransactionHasMovedIntoASchemaKeepsItClosed() {
     database.execute(
         "CREATE SCHEMA vault; CREATE TABLE pay (id int); GRANT SELECT ON pay TO " + role,
         """
@@ -143,7 +143,7 @@ class PartitionGrantsIT {
   }
 
   @Test
-  void butNotOneThatItHasMadeThere() {
+  void aTableThatTheSameTransactionHasMadeInASchemaDoesNotKeepItClosed() {
     database.execute(
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,
         """

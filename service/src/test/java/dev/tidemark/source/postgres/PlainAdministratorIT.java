@@ -80,7 +80,7 @@ class PlainAdministratorIT {
 
   @Test
   @KnownIssue("without a superuser, a table that gives way is locked until the commit")
-  void norDoesAnUncommittedClash() throws SQLException {
+  void anUncommittedClashHoldsNoWriterUp() throws SQLException {
     assumeTrue(SERVER.majorVersion() >= 15);
     try (Statement clashing = database.client().connection().createStatement()) {
       clashing.execute("BEGIN; CREATE PUBLICATION theirs FOR TABLE t (n)");

@@ -49,7 +49,7 @@ class RebuiltValuesIT {
    * upwards or downwards, by its version, so each build has some on both sides of the scan.
    */
   @Test
-  void alsoIfAHarmlessBuildWaitsForTheScanWhileTheRebuildWaitsForAnother() {
+  void aRebuildEndsTheScanOrLeavesItEveryValueThoughItWaitsBehindAHarmlessBuild() {
     try (TestDatabase database = new TestDatabase(server)) {
       List<Client> beforeBuild = new ArrayList<>(List.of(database.client()));
       List<Client> beforeRebuild = new ArrayList<>(List.of(database.client()));

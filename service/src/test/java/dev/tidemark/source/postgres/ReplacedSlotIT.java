@@ -30,7 +30,7 @@ class ReplacedSlotIT {
   }
 
   @Test
-  void oneThatARelayReplacedCountsUntilItsSuccessorIsConfirmed() {
+  void aSlotThatARelayReplacedCountsUntilItsSuccessorIsConfirmed() {
     replaceTheSlot();
     assertThat(positions(database.source())).containsExactly(confirmed, confirmed);
 

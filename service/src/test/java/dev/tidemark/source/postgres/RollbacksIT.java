@@ -13,7 +13,7 @@ class RollbacksIT {
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
 
   @Test
-  void oneThatOutgrowsTheSendersMemoryAfterASavepointStopsNothing() {
+  void aRollbackThatOutgrowsTheSendersMemoryAfterASavepointStopsNothing() {
     database.execute(
         "ALTER DATABASE " + database.name + " SET logical_decoding_work_mem = '64kB'",
         "CREATE TABLE t (id int)");

@@ -84,7 +84,7 @@ class SourceClockIT {
 
   @Test
   @KnownIssue("the watchdog sleeps by the wall clock, and only a node can replace it")
-  void itGivesWayThoughEveryNodeIsFrozen() throws Exception {
+  void aReadGivesWayThoughEveryNodeIsFrozen() throws Exception {
     setBackDuringARead(server);
     Thread migration = Thread.ofPlatform().daemon().start(this::migrate);
 

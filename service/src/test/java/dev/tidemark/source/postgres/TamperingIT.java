@@ -76,7 +76,7 @@ class TamperingIT {
   @ValueSource(
       strings = {"OWNER TO @name@", "DISABLE; ALTER EVENT TRIGGER @name@_end ENABLE ALWAYS"})
   @KnownIssue("any change to one of Tidemark's event triggers costs the unread log")
-  void norDoesAHarmlessChangeToATrigger(String change) {
+  void aHarmlessChangeToATriggerCostsNoEvent(String change) {
     Names names = Names.of(database.name);
     database.execute("CREATE TABLE t (id int)", names.sql("CREATE ROLE @name@ SUPERUSER"));
     Shape shape = database.capture("t");

@@ -191,7 +191,7 @@ class UnlockedArrivalsIT {
   }
 
   @Test
-  void itDoesSoThoughTheTableIsNeverWithoutAWriter() {
+  void aNodeTakesATableInThoughItIsNeverWithoutAWriter() {
     makeAHiddenTable();
     String write = "BEGIN; LOCK shown.t IN ROW EXCLUSIVE MODE NOWAIT";
     other.execute("BEGIN", "DELETE FROM hidden.t");
@@ -355,7 +355,7 @@ class UnlockedArrivalsIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"READ COMMITTED", "SERIALIZABLE"})
-  void andFillThemAndDropThem(String level) {
+  void anyNumberOfOpenTransactionsMayMakeFillAndDropTables(String level) {
     holdEveryPublication();
 
     run("BEGIN ISOLATION LEVEL " + level, "CREATE TABLE t (n int); CREATE TABLE v (n int)");
@@ -395,7 +395,7 @@ class UnlockedArrivalsIT {
     "REVOKE USAGE ON SCHEMA s FROM @, true",
     "REVOKE USAGE ON SCHEMA s FROM @, false"
   })
-  void butNoRowLeavesASchemaThatIsClosedBesideOne(String close, boolean tableFirst) {
+  void noRowLeavesASchemaThatIsClosedBesideAPreparedTransaction(String close, boolean tableFirst) {
     if (close.contains("RENAME")) {
       TestDatabase.assumeDdlMayOverlapWithNewDependants(SERVER);
     }

@@ -50,7 +50,7 @@ class UnloggedIT {
 
   @Test
   @KnownIssue("SET UNLOGGED on a captured table is refused inside a function of LANGUAGE sql")
-  void soItDoesInAFunctionOfPlainSql() {
+  void makingATableUnloggedGoesThroughInAFunctionOfPlainSql() {
     run("CREATE FUNCTION unlog() RETURNS void LANGUAGE sql AS 'ALTER TABLE t SET UNLOGGED'");
 
     assertThatNoException().isThrownBy(() -> run("SELECT unlog()"));

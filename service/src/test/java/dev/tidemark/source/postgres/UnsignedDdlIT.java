@@ -62,7 +62,7 @@ class UnsignedDdlIT {
   }
 
   @Test
-  void andANewTableHasItsEvents() {
+  void aNewTableHasItsEventsBesideARefresh() {
     TestDatabase.Client job = lockTheSecret();
 
     database.execute("CREATE TABLE u (n int); INSERT INTO u VALUES (1)");
@@ -72,7 +72,7 @@ class UnsignedDdlIT {
   }
 
   @Test
-  void butDdlIsRefusedIfItsReceiptWouldNotOutlastACrash() {
+  void ddlBesideARefreshIsRefusedIfItsReceiptWouldNotOutlastACrash() {
     database.execute(names.sql("SELECT lo_unlink(@name@.ledger())"));
     lockTheSecret();
 
@@ -93,7 +93,7 @@ class UnsignedDdlIT {
 
   /** The open insert stands for whatever keeps the relay's probe of the index waiting. */
   @Test
-  void norDoesOneWhoseReceiptIsInDoubt() {
+  void anUnsignedForgeryWhoseReceiptIsInDoubtNeitherCountsNorHidesTrueDdl() {
     String pos = database.query(names.sql(FORGERY).formatted(ZEROS) + " - '0/0'");
     database
         .client()

@@ -264,7 +264,7 @@ class ValuesIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"WIN1252", "SQL_ASCII"})
-  void soDoesSuchAName(String encoding) {
+  void aNameThatUtf8LacksFailsOnlyItsTable(String encoding) {
     try (TestDatabase odd = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING " + encoding)) {
       odd.execute("CREATE TABLE bad (c text)", "CREATE TABLE good (c text)");
       Shape bad = odd.capture("bad");

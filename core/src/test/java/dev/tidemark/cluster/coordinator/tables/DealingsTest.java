@@ -113,7 +113,7 @@ class DealingsTest {
   }
 
   @Test
-  void alsoInATableThatAnEarlierReleaseBegan() {
+  void aRenameBesideADropInTheStopForAnUpgradeMovesNoRowOfATableThatAnEarlierReleaseBegan() {
     List<Integer> before = lanes(define(NARROW), "#");
     forgetTheDealing();
     reconciler = coordinator("");
@@ -132,7 +132,7 @@ class DealingsTest {
   }
 
   @Test
-  void orOneThatNoLeafHasSeen() {
+  void aNewLeafFollowsARenameThatNoLeafHasSeen() {
     reconciler = coordinator("output.topic = 'n.{root}'");
     List<Integer> before = lanes(define(leaf("old", 7), WIDE, 2), "#,7");
 
@@ -151,7 +151,7 @@ class DealingsTest {
   }
 
   @Test
-  void butNotATableWhoseRowsAnEarlierReleaseHasDealtOut() {
+  void theFirstLeafDoesNotDealAsATableWhoseRowsAnEarlierReleaseHasDealtOut() {
     reconciler = coordinator("tables.'public.t*' = { topic = 'n.t', partitions = 4 }");
     List<Integer> before = lanes(define(WIDE), "#,7");
     define(new Listing(new TableName("public", "t_load"), 6, 1, 1, 0), NARROW, 1);
@@ -175,7 +175,7 @@ class DealingsTest {
         NARROW + "| # |" + WIDE,
         "1 a integer, 2 b integer | #,7 | 1 z integer, 2 b integer"
       })
-  void norDoRowsMoveIfTheKeyChangesWhileThereIsNoRecord(String key, String row, String nextKey) {
+  void noRowMovesIfTheKeyChangesWhileTheCatalogHasNoRecord(String key, String row, String nextKey) {
     List<Integer> before = lanes(define(key), row);
     forgetTheDealing();
 
@@ -228,7 +228,7 @@ class DealingsTest {
   }
 
   @Test
-  void orUntilItHasAnotherTopic() {
+  void aFailedTableGoesOnOnceItHasAnotherTopic() {
     define(WIDE);
     define(NARROW);
     reconciler = coordinator("tables.'public.*'.topic = 'next.{table}'");

@@ -34,7 +34,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void untilThenItHoldsNoTableBack() {
+  void aDroppedTablesGateHoldsNoTableBackUntilTheTableReturns() {
     dropAllBut(Set.of());
     log.configure(Map.of());
     log.restartSource(new LogStretch(log.pos + 50, log.pos, log.pos));
@@ -135,7 +135,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void itWaitsInANewEpochThoughItsSectionHasGone() {
+  void aRestoredTableWaitsInANewEpochThoughItsSectionHasGone() {
     dropAllBut(Set.of());
     log.configure(Map.of());
     log.beginEpoch();
@@ -156,7 +156,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void itsRowsStayOutIfItsLogIsReadAgain() {
+  void aDroppedTablesRowsStayOutIfItsLogIsReadAgain() {
     dropAllBut(Set.of());
     log.configure(Map.of());
     log.open(new LogStretch(backupPos - 1, log.pos, log.pos));
@@ -166,7 +166,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void soDoThoseFromBeforeTheGateThatItGetsInANewEpoch() {
+  void rowsFromBeforeTheGateThatATableGetsInANewEpochStayOut() {
     dropAllBut(Set.of());
     log.configure(Map.of());
     log.beginEpoch();
@@ -189,7 +189,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void norDoesItIfTheTableWasRenamedAsideBeforeItsDrop() {
+  void aNamesakesOpenGateLetsNoColumnInIfTheTableWasRenamedAsideBeforeItsDrop() {
     log.alter(table(7, "aside 1:id 2:pan"));
     log.configure(Map.of("cards", Set.of()));
     log.start(NARROW);
@@ -200,7 +200,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void norIfTheNamesakeHasTokensUnderThatName() {
+  void aNamesakesOpenGateLetsNoColumnInIfTheNamesakeHasTokensUnderThatName() {
     swapForTokens();
     dropAllBut(Set.of(8L));
     log.beginEpoch();
@@ -209,7 +209,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void evenIfTheTableWasOnlyRenamedAside() {
+  void aNamesakesOpenGateLetsNoColumnInIfTheTableWasOnlyRenamedAside() {
     swapForTokens();
     log.beginEpoch();
 
@@ -223,7 +223,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void norIfTheNamesakeWasMadeAndRenamedInOneTransaction() {
+  void aNamesakesOpenGateLetsNoColumnInIfTheNamesakeWasMadeAndRenamedInOneTransaction() {
     dropAllBut(Set.of());
     log.configure(Map.of());
     log.beginEpoch();
@@ -263,7 +263,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void norAfterAnEpochInWhichItDidNotComeBack() {
+  void aDroppedTablesGateOutlastsAnEpochInWhichItDidNotComeBack() {
     log.configure(Map.of());
     log.start(NARROW);
     dropAllBut(Set.of(8L));
@@ -287,7 +287,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void norDoesOneThatIsBornInTheNewEpoch() {
+  void aNamesakeThatIsBornInTheNewEpochDoesNotWait() {
     dropAllBut(Set.of());
     log.beginEpoch();
     TableColumns namesake = table(8, "cards 1:id 2:pan");
@@ -297,7 +297,7 @@ class EndedGatesTest {
   }
 
   @Test
-  void unlessItLacksWhatItsSectionLists() {
+  void aNamesakeThatLacksWhatItsSectionListsWaits() {
     dropAllBut(Set.of());
     log.beginEpoch();
 

@@ -61,7 +61,7 @@ class FamilyBarrierTest {
     "guest, 9, false",
     "guest, 7, true"
   })
-  void itWaitsForAPlainTableThatIsToLeaveTheTopic(String name, long listed, boolean starts) {
+  void aNewLeafWaitsForAPlainTableThatIsToLeaveTheTopic(String name, long listed, boolean starts) {
     Placement plain = new Placement(new TableName("public", name), "n.orders", true, List.of(0));
     Capture table = Samples.capture(plain, Format.DEBEZIUM);
 
@@ -71,12 +71,12 @@ class FamilyBarrierTest {
   }
 
   @Test
-  void itStartsBesideASibling() {
+  void aNewLeafStartsBesideASibling() {
     assertThat(starts(ROOT, NEW)).isTrue();
   }
 
   @Test
-  void itWaitsForALeafOfTheRootThatHadTheNameBefore() {
+  void aNewLeafWaitsForALeafOfTheRootThatHadTheNameBefore() {
     TableName renamed = new TableName("public", "orders_old");
 
     assertThat(starts(renamed, new Attachment(200, "b", false, true))).isFalse();
@@ -91,7 +91,7 @@ class FamilyBarrierTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void oneWithADebtWaitsOnlyForThatOfItsFormerName(boolean renamed, @TempDir Path spills) {
+  void aLeafWithADebtWaitsOnlyForTheDebtOfItsFormerName(boolean renamed, @TempDir Path spills) {
     List<LaneProgress> lanes =
         Stream.of("older", "orders_1")
             .map(name -> new Debt(leaf(name), null, new Abandoned(1, null, false, 0)))
@@ -112,12 +112,12 @@ class FamilyBarrierTest {
   }
 
   @Test
-  void itWaitsForACatchAllThatIsBeingRepaired() {
+  void aNewLeafWaitsForACatchAllThatIsBeingRepaired() {
     assertThat(starts(ROOT, REST, TableState.REPAIRING, 3, NEW)).isFalse();
   }
 
   @Test
-  void alsoIfItWasAdmittedOnlyToPayADebt(@TempDir Path spills) {
+  void aNewLeafWaitsForACatchAllThatWasAdmittedOnlyToPayADebt(@TempDir Path spills) {
     Capture newer = leaf("orders_1");
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.mark(new Mark.Revive(Tombstone.of(newer.placement(), List.of()).raised(0, 5, 0, true)));
@@ -130,12 +130,12 @@ class FamilyBarrierTest {
 
   /** After the loss of one shard, that one may be waiting for the new leaf's deletes. */
   @Test
-  void butNotForOneWithNoRows() {
+  void aNewLeafDoesNotWaitForACatchAllWithNoRows() {
     assertThat(starts(ROOT, REST, TableState.REPAIRING, 0, NEW)).isTrue();
   }
 
   @Test
-  void notEvenIfThatHasBeenTruncated(@TempDir Path spills) {
+  void aNewLeafDoesNotWaitForATruncatedCatchAllWithNoRows(@TempDir Path spills) {
     Capture rest = leaf("older");
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.mark(shard.startOf(rest));

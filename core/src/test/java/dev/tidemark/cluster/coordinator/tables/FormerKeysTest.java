@@ -33,7 +33,7 @@ class FormerKeysTest {
   private static final Config CONFIG = Config.parse(TEXT);
 
   @Test
-  void itIsStartedWithDistinctKeys() {
+  void aTableWithTheKeysOfAnEarlierReleaseIsStartedWithDistinctKeys() {
     assertThat(markFor(FORMER))
         .isInstanceOfSatisfying(
             Mark.Start.class,

@@ -53,14 +53,14 @@ class PatientReconcilerTest {
   }
 
   @Test
-  void butNotForATransactionOfAFormerHistory() {
+  void aStartDoesNotWaitForATransactionOfAFormerHistory() {
     setSecondLane(TableState.PENDING, 1_000_000);
 
     assertThat(settle()).singleElement().isInstanceOf(Mark.Start.class);
   }
 
   @Test
-  void norOnASessionToADatabaseThatTheRelayHasLeft() {
+  void aStartDoesNotWaitOnASessionToADatabaseThatTheRelayHasLeft() {
     setSecondLane(TableState.PENDING, 0);
     world.boundIdentity = "restored";
 

@@ -109,7 +109,7 @@ class TableReconcilerTest {
 
   /** Else another mark would stop or repair it first, while its changes still have the values. */
   @Test
-  void butOneThatIsFollowedGetsItsFirstExclusionAtOnce() {
+  void aTableThatIsFollowedGetsItsFirstExclusionAtOnce() {
     world.create("cards", 100);
     settle();
 
@@ -179,7 +179,7 @@ class TableReconcilerTest {
   }
 
   @Test
-  void orThoughTheRelayHasPlacedANewTableBeforeTheFirstList() {
+  void aFirstTableIsOnTimeThoughTheRelayHasPlacedANewTableBeforeTheFirstList() {
     world.create("old", 1);
     Placement born = new Placement(new TableName("public", "born"), "born", false, List.of(0));
     world.add(List.of(new Catalog.Route(99, born)));

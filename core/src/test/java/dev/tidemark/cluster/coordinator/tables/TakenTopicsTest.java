@@ -34,7 +34,7 @@ class TakenTopicsTest {
   }
 
   @Test
-  void soIsAPlainTableIfItsTopicWasMadeForPartitions() {
+  void aPlainTableIsRefusedIfItsTopicWasMadeForPartitions() {
     place(partition("orders_1").withTopic(MEANT));
 
     assertThat(firstMark(new Placement(ROOT, GIVEN, false, List.of(0)), "n.{root}"))
@@ -42,14 +42,14 @@ class TakenTopicsTest {
   }
 
   @Test
-  void itStartsOnceTheConfigNamesTheOtherTopic() {
+  void aRefusedPartitionStartsOnceTheConfigNamesTheOtherTopic() {
     place(new Placement(ROOT, MEANT, false, List.of(0)));
 
     assertThat(firstMark(partition("orders_1"), GIVEN)).isInstanceOf(Mark.Start.class);
   }
 
   @Test
-  void soItDoesBesideOneThatAnEarlierReleaseStartedThere() {
+  void aPartitionStartsInATakenTopicBesideOneThatAnEarlierReleaseStartedThere() {
     place(new Placement(ROOT, MEANT, false, List.of(0)));
     Placement started = partition("orders_1");
     place(started);

@@ -25,7 +25,7 @@ class RequiredRequestsTest {
   }
 
   @Test
-  void soIsOneThatIsTooOldOrTooNew() {
+  void aRequestThatIsTooOldOrTooNewIsNamed() {
     offered.apiKeys().find(ApiKeys.PRODUCE.id).setMaxVersion((short) 6);
     offered.apiKeys().find(ApiKeys.FETCH.id).setMinVersion((short) 11);
 
@@ -42,7 +42,7 @@ class RequiredRequestsTest {
   }
 
   @Test
-  void thoseThatOnlySpeedUpARecoveryMayBeMissing() {
+  void requestsThatOnlySpeedUpARecoveryMayBeMissing() {
     remove(ApiKeys.WRITE_TXN_MARKERS);
     remove(ApiKeys.ALTER_PARTITION_REASSIGNMENTS);
 

@@ -45,12 +45,12 @@ class TopicMetadataTest {
   }
 
   @Test
-  void norDoTwoThatNoLongerHaveThePartition() {
+  void twoCutOffBrokersThatNoLongerHaveThePartitionGiveNoAnswer() {
     assertThat(leadersHeard(Set.of(0, 1, 2, 3, 4), List.of(0, 1, 2), List.of(2, 3, 4))).contains(3);
   }
 
   @Test
-  void norDoTwoThatKnowOfOnlyOneOther() {
+  void twoCutOffBrokersThatKnowOfOnlyOneOtherGiveNoAnswer() {
     List<MetadataResponse> answers =
         askAround(
             new Node(0, "b0", 9092),
@@ -61,7 +61,7 @@ class TopicMetadataTest {
   }
 
   @Test
-  void evenIfThatOtherIsOutOfReach() {
+  void twoCutOffBrokersGiveNoAnswerEvenIfTheOneOtherThatTheyKnowIsOutOfReach() {
     assertThat(
             askAround(
                 new Node(0, "b0", 9092),
@@ -71,7 +71,7 @@ class TopicMetadataTest {
 
   /** Broker 2 took over from 0, and was then cut off in its turn. */
   @Test
-  void norDoTwoGroupsThatWereCutOffInTurn() {
+  void twoGroupsOfBrokersThatWereCutOffInTurnGiveNoAnswer() {
     List<MetadataResponse> answers =
         askAround(
             new Node(0, "b0", 9092),

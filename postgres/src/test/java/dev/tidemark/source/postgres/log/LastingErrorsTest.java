@@ -22,7 +22,7 @@ class LastingErrorsTest {
   }
 
   @Test
-  void notIfTheLogMovesOn() {
+  void anUnknownErrorIsNotPassedOverIfTheLogMovesOn() {
     assertThat(IntStream.range(0, 100).anyMatch(minute -> lasts(MISSING_FILE, minute / 50, minute)))
         .isFalse();
   }
@@ -33,7 +33,7 @@ class LastingErrorsTest {
   }
 
   @Test
-  void norDoesASenderThatSomeoneEnds() {
+  void aSenderThatSomeoneEndsIsNoLastingError() {
     assertThat(IntStream.range(0, 100).anyMatch(minute -> lasts(CANCELED, 1, minute))).isFalse();
   }
 

@@ -43,7 +43,7 @@ class DeniedMarkerIT extends OnOpenBroker {
   }
 
   @Test
-  void soItDoesIfItsTopicIsDeniedDuringTheTakeover() {
+  void anAbortedRecordStaysHiddenIfItsTopicIsDeniedDuringTheTakeover() {
     assertThat(valuesAfterATakeover("denied", "denied.public.t")).doesNotContain("aborted");
   }
 

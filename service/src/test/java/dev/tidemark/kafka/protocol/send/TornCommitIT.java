@@ -156,7 +156,7 @@ class TornCommitIT {
   }
 
   @Test
-  void andLetsTheLastCommitExpire() {
+  void aDeathBeforeATransactionsFirstWriteLetsTheLastCommitExpire() {
     endBeforeAWrite();
     restartAndExpire();
     takeOverAt(1);
@@ -214,13 +214,13 @@ class TornCommitIT {
   }
 
   @Test
-  void alsoFromABatchThatGoesOn() {
+  void whatALateMarkerHasCommittedIsLeftOutOfABatchThatGoesOn() {
     leaveAhead(1);
     goOn(2, 5);
   }
 
   @Test
-  void unlessTheMergerMakesOtherRecords() {
+  void aSuccessorThatMakesOtherRecordsThanALateMarkerHasCommittedTakesItsJournalForLost() {
     leaveAhead(2);
     try (KafkaShardLog log = open("successor")) {
       log.output().change(lane, Samples.insert(3, 3, row(4)), RecordFlags.LAST);
@@ -231,7 +231,7 @@ class TornCommitIT {
   }
 
   @Test
-  void orTheJournalEndsFirst() {
+  void aJournalThatEndsBeforeWhatALateMarkerHasCommittedIsTakenForLost() {
     leaveAhead(2);
     try (ShardLog log = open("successor")) {
       log.seek(0);
@@ -248,7 +248,7 @@ class TornCommitIT {
 
   @Test
   @KnownIssue("a partition's first write has no intent, so it looks like lost checkpoints")
-  void notEvenAtAPartitionsFirstWrite() {
+  void anElectionAfterALateMarkerAtAPartitionsFirstWriteStopsNoShard() {
     leaveAhead(0);
     broker.restart();
 
