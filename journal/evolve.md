@@ -25,7 +25,8 @@ Whether the rows are altered, and whether the lane stays live, are two questions
 |---|---|
 | The log has `added` | Alter at once. A live lane stays live, and a copy keeps what it has covered. |
 | Any other change of the same relation with the same key: a rewrite, a volatile default, DDL in a gap or while failed | The next start alters, with NULL for any new column, and then repairs. |
-| Another key or relation, an edit of the exclusions, a lost lane column, a keyless `debezium` table | As under `"copy"`. |
+| Another relation or key column, in a `debezium` table whose Kafka keys stay | The next start alters [by names](keyed-sinks-and-migrations.md), and then repairs. |
+| Any other key or relation, an edit of the exclusions, a lost lane column, a keyless `debezium` table | As under `"copy"`. |
 
 ## Invariants
 

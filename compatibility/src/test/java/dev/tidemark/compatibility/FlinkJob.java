@@ -3,6 +3,7 @@ package dev.tidemark.compatibility;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.configuration.Configuration;
@@ -18,6 +19,10 @@ final class FlinkJob implements AutoCloseable {
   private volatile RuntimeException failure;
 
   FlinkJob(List<String> definitions, String query) {
+    this(Map.of(), definitions, query);
+  }
+
+  FlinkJob(Map<String, String> settings, List<String> definitions, String query) {
     TableEnvironment flink =
         TableEnvironment.create(
             Configuration.fromMap(
@@ -31,9 +36,18 @@ final class FlinkJob implements AutoCloseable {
                     "jobmanager.bind-host", "127.0.0.1",
                     "taskmanager.bind-host", "127.0.0.1",
                     "taskmanager.host", "127.0.0.1")));
+    settings.forEach(flink.getConfig()::set);
     definitions.forEach(flink::executeSql);
     changelog = flink.executeSql(query).collect();
     Thread.ofPlatform().daemon().start(this::fold);
+  }
+
+  /** What a script's SET statements say, which only Flink's command line can run. */
+  static Map<String, String> settingsIn(String script) {
+    return Pattern.compile("SET '(.*)' = '(.*)';")
+        .matcher(script)
+        .results()
+        .collect(Collectors.toMap(setting -> setting.group(1), setting -> setting.group(2)));
   }
 
   /** Each row with bars between its fields. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.IntegerType;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.MarkKey;
@@ -224,7 +225,17 @@ public record Config(
         false,
         debezium && output.debeziumSchemas() && lanes.stream().noneMatch(Config::hasOlderKeys),
         debezium && output.truncateEvents(),
-        onChange == OnSchemaChange.EVOLVE);
+        onChange == OnSchemaChange.EVOLVE,
+        debezium && output.debeziumSchemas() ? keyTypes(lanes) : Map.of());
+  }
+
+  private static Map<String, IntegerType> keyTypes(List<LaneProgress> lanes) {
+    return lanes.stream()
+        .flatMap(lane -> Stream.ofNullable(lane.settings()))
+        .map(Settings::keyTypes)
+        .filter(types -> !types.isEmpty())
+        .findFirst()
+        .orElse(Map.of());
   }
 
   /** Other keys would have its rows deleted downstream, so it gets them only once it has none. */

@@ -26,8 +26,22 @@ record Evolution(Alteration alteration, Capture next) {
   /** What a start makes of the rows before it repairs them. */
   static Optional<Evolution> atStart(LaneOutput output, Capture start) {
     return start.settings().evolves() && output.isStarted()
-        ? of(output.capture(), start.shape(), List.of())
+        ? of(output.capture(), start.shape(), List.of()).or(() -> byKey(output.capture(), start))
         : Optional.empty();
+  }
+
+  /**
+   * Where the columns' ids say nothing, but the same Kafka keys are to come. A sink that goes by
+   * key would otherwise lose each of them until the copy brings it again.
+   */
+  private static Optional<Evolution> byKey(Capture old, Capture start) {
+    Shape shape = start.shape();
+    Capture next = new Capture(shape, old.placement(), old.settings(), List.of(), start.hashes());
+    boolean keepsKeys =
+        old.sinkKey().isPresent() && !old.isLeftBy(shape) && next.dealsByNamesOf(old);
+    return Alteration.byNames(old.shape(), shape)
+        .filter(_ -> keepsKeys && !Codecs.changesKeyBytes(old, next))
+        .map(alteration -> new Evolution(alteration, next));
   }
 
   /** Empty unless the log says all that this DDL has done to the lane's rows. */

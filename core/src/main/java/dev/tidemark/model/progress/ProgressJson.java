@@ -7,12 +7,14 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.IntegerType;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -210,6 +212,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean truncateEvents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean evolves,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, IntegerType> keyTypes,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<NameReport> parents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
@@ -280,6 +283,7 @@ public final class ProgressJson {
           settings != null && settings.keyPrecision(),
           settings != null && settings.truncateEvents(),
           settings != null && settings.evolves(),
+          settings == null ? null : settings.keyTypes(),
           placement.parents().stream()
               .map(one -> new NameReport(one.schema(), one.table()))
               .toList(),
@@ -332,7 +336,8 @@ public final class ProgressJson {
                   plainKeys,
                   keyPrecision,
                   truncateEvents,
-                  evolves),
+                  evolves,
+                  requireNonNullElse(keyTypes, Map.of())),
           generation,
           usedSeq == null ? seq : usedSeq,
           earlySeq,

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * once, then adds. See journal/evolve.md.
  *
  * @param drop also has each column whose values do not fit its new type, and so become NULL
+ * @param rename gives a column its own name if it has only moved among the others
  * @param add the source's text for each new column that is not NULL
  */
 public record Alteration(List<String> drop, Map<String, String> rename, Map<String, String> add) {
@@ -60,13 +62,43 @@ public record Alteration(List<String> drop, Map<String, String> rename, Map<Stri
         : Optional.empty();
   }
 
+  /**
+   * Columns are matched by their names, as where another table or another key column has taken one.
+   * That is a guess, so a repair must follow. Empty unless the keys' columns are alike, and the
+   * config leaves the same ones out.
+   */
+  public static Optional<Alteration> byNames(Shape old, Shape next) {
+    List<String> names = next.names();
+    List<String> kept = old.names().stream().filter(names::contains).toList();
+    List<String> drop = new ArrayList<>();
+    Map<String, String> moved = new LinkedHashMap<>();
+    for (Column was : old.columns()) {
+      int place = names.indexOf(was.name());
+      if (place < 0 || !next.columns().get(place).admits(was)) {
+        drop.add(was.name());
+      } else if (place != kept.indexOf(was.name())) {
+        moved.put(was.name(), was.name());
+      }
+    }
+
+    List<String> key = old.key().stream().map(old.names()::get).toList();
+    boolean alike =
+        key.equals(next.key().stream().map(names::get).toList())
+            && Collections.disjoint(key, drop)
+            && next.name().equals(old.name())
+            && Set.copyOf(next.omitted()).equals(Set.copyOf(old.omitted()));
+    return alike ? Optional.of(new Alteration(drop, moved, Map.of())) : Optional.empty();
+  }
+
   public boolean isEmpty() {
     return equals(NONE);
   }
 
-  /** A rename alone leaves each row's image as it is. */
+  /** A new name alone leaves each row's image as it is. */
   public boolean changesImages() {
-    return !drop.isEmpty() || !add.isEmpty();
+    return !drop.isEmpty()
+        || !add.isEmpty()
+        || rename.entrySet().stream().anyMatch(names -> names.getKey().equals(names.getValue()));
   }
 
   /** Turns an image with the columns {@code from} into one with the columns {@code to}. */

@@ -179,6 +179,14 @@ public record Capture(
         || hasher().hasLanesOf(old.hasher(), old.shape.columns().size());
   }
 
+  /** As {@link #hasLanesOf}, for rows whose columns are matched by their names. */
+  public boolean dealsByNamesOf(Capture old) {
+    return placement.lanes() == 1
+        || (hashes != null
+            && old.hashes != null
+            && hashes.laneByNames(shape).equals(old.hashes.laneByNames(old.shape)));
+  }
+
   /** Whether the table belongs in another topic now, or is a family's leaf with other bounds. */
   public boolean isLeftBy(Shape now) {
     return endsAt(now)

@@ -25,8 +25,6 @@ public record Column(
     boolean nullable,
     List<String> labels,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Character delimiter) {
-  private static final List<String> INTEGERS = List.of("smallint", "integer", "bigint");
-
   /** A node may hold a million columns, of which many share a name and most a type. */
   public Column {
     name = name.intern();
@@ -55,9 +53,10 @@ public record Column(
 
   /** Whether each value of {@code older} is one of this column too, with the same text. */
   boolean admits(Column older) {
-    int width = INTEGERS.indexOf(older.type);
     return (hasTypeOf(older) && labels.containsAll(older.labels))
-        || (width >= 0 && INTEGERS.indexOf(type) > width);
+        || IntegerType.of(this)
+            .flatMap(own -> IntegerType.of(older).filter(own::isWiderThan))
+            .isPresent();
   }
 
   /** Whether a value appears in the output as it did under {@code older}. */

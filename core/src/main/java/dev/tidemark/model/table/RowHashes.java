@@ -79,6 +79,11 @@ public record RowHashes(
     return places(shape, lane).stream().map(shape.names()::get).toList();
   }
 
+  /** All that picks a keyed row's lane, in a form that two relations can have in common. */
+  List<Object> laneByNames(Shape shape) {
+    return List.of(laneNames(shape), lane.stream().map(verbatim::contains).toList(), spellings);
+  }
+
   static List<Integer> axis(Shape shape) {
     return ids(shape, shape.key().isEmpty() ? shape.names() : keyNames(shape));
   }

@@ -1,6 +1,11 @@
 package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyPrecision whether a key's schema gives a whole decimal a precision. Releases before
  *     0.7.0 gave none.
  * @param evolves whether a change of columns alters the rows that were emitted
+ * @param keyTypes the narrowest integer type that each column of the key has had, by name. Kafka
+ *     keys go on declaring it, so that a wider type gives no row another key.
  */
 public record Settings(
     Format format,
@@ -28,7 +35,43 @@ public record Settings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean truncateEvents,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean evolves) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean evolves,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, IntegerType> keyTypes) {
+
+  public Settings {
+    keyTypes = keyTypes.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(keyTypes));
+  }
+
+  /** For a table whose key's types have not been recorded. */
+  public Settings(
+      Format format,
+      boolean stopOnSchemaChange,
+      boolean debeziumSchemas,
+      boolean tombstones,
+      boolean decimalStrings,
+      boolean compact,
+      boolean ignoresDrops,
+      @Nullable String pipeline,
+      boolean plainKeys,
+      boolean keyPrecision,
+      boolean truncateEvents,
+      boolean evolves) {
+    this(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        ignoresDrops,
+        pipeline,
+        plainKeys,
+        keyPrecision,
+        truncateEvents,
+        evolves,
+        Map.of());
+  }
 
   /** With every option off. */
   public static Settings of(Format format) {
@@ -49,7 +92,8 @@ public record Settings(
         plainKeys,
         keyPrecision,
         truncateEvents,
-        evolves);
+        evolves,
+        keyTypes);
   }
 
   public Settings withEvolves(boolean other) {
@@ -65,7 +109,35 @@ public record Settings(
         plainKeys,
         keyPrecision,
         truncateEvents,
-        other);
+        other,
+        keyTypes);
+  }
+
+  /** For a start with this shape: with the types that its key's columns may outgrow. */
+  public Settings notingKeyOf(Shape shape) {
+    Map<String, IntegerType> types = new TreeMap<>();
+    for (int place : shape.key()) {
+      Column column = shape.columns().get(place);
+      IntegerType.of(column)
+          .filter(_ -> debeziumSchemas && (evolves || keyTypes.containsKey(column.name())))
+          .map(own -> own.min(keyTypes.getOrDefault(column.name(), own)))
+          .filter(first -> first != IntegerType.BIGINT)
+          .ifPresent(first -> types.put(column.name(), first));
+    }
+    return new Settings(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        ignoresDrops,
+        pipeline,
+        plainKeys,
+        keyPrecision,
+        truncateEvents,
+        evolves,
+        types);
   }
 
   /** With another {@link #pipeline} and {@link #plainKeys}, which both shape its Kafka keys. */
@@ -82,7 +154,8 @@ public record Settings(
         plain,
         keyPrecision,
         truncateEvents,
-        evolves);
+        evolves,
+        keyTypes);
   }
 
   /** For those of the config: whether a lane that reports the others has taken them up. */

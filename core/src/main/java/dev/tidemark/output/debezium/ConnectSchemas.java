@@ -2,10 +2,13 @@ package dev.tidemark.output.debezium;
 
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.IntegerType;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.json.JsonText;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,11 +59,15 @@ final class ConnectSchemas {
   /**
    * Kafka Connect drops a member that the schema lacks. Only a key that has one of the {@code
    * texts} declares it, as a sink may make each field a column of its primary key.
+   *
+   * @param integers as {@link WidenedKeys#of}
    */
-  String key(List<AmbiguousKeys.Member> texts) {
+  String key(List<AmbiguousKeys.Member> texts, Map<Integer, IntegerType> integers) {
+    List<Encoding> types = new ArrayList<>(keyEncodings);
+    integers.forEach((place, type) -> types.set(place, Encodings.of(type)));
     Stream<String> fields =
         Stream.of(
-                columns(keyEncodings, shape.key().stream()),
+                columns(types, shape.key().stream()),
                 fields("string", false, PHYSICAL_TABLE).filter(_ -> qualified),
                 texts.stream().map(text -> field(text.name(), "string", false)))
             .flatMap(Function.identity());

@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.IntegerType;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Cells;
@@ -21,7 +22,9 @@ import dev.tidemark.output.json.JsonScanner;
 import dev.tidemark.output.json.JsonText;
 import dev.tidemark.output.json.JsonValue;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -53,14 +56,19 @@ public final class DebeziumCodec implements Codec {
   private final JsonObjects row;
   private final JsonObjects key;
   private final AmbiguousKeys ambiguousKeys;
+  private final WidenedKeys widenedKeys;
   private final boolean compacted;
   private final boolean tombstones;
   private final ConnectSchemas schemas;
   private final Slice keyOpening;
+  private final Map<KeySchema, Slice> otherKeyOpenings = new ConcurrentHashMap<>();
   private final Slice keyQualifier;
   private final Slice valueOpening;
   private final Slice laneChangeOpening;
   private final Slice sourceOpening;
+
+  /** What a key's values decide of its schema. */
+  private record KeySchema(List<AmbiguousKeys.Member> texts, Map<Integer, IntegerType> integers) {}
 
   public DebeziumCodec(Capture capture) {
     shape = capture.shape();
@@ -73,10 +81,12 @@ public final class DebeziumCodec implements Codec {
     row = JsonObjects.ofAll(shape, values);
     key = new JsonObjects(shape, shape.key(), values);
     ambiguousKeys = new AmbiguousKeys(shape, settings);
+    widenedKeys = new WidenedKeys(shape, settings);
     compacted = capture.isCompacted();
     tombstones = compacted || settings.tombstones();
     schemas = new ConnectSchemas(capture, encodings);
-    keyOpening = settings.debeziumSchemas() ? opening(schemas.key(List.of())) : EMPTY;
+    keyOpening =
+        settings.debeziumSchemas() ? opening(schemas.key(List.of(), widenedKeys.first())) : EMPTY;
     keyQualifier = Slice.utf8(schemas.qualifier());
     valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope(false)) : EMPTY;
     laneChangeOpening = settings.debeziumSchemas() ? opening(schemas.envelope(true)) : EMPTY;
@@ -191,8 +201,7 @@ public final class DebeziumCodec implements Codec {
   private void writeKey(ByteWriter out, Cells cells) {
     if (!key.isEmpty()) {
       List<AmbiguousKeys.Member> texts = ambiguousKeys.of(cells);
-      out.write(
-          texts.isEmpty() || keyOpening.length() == 0 ? keyOpening : opening(schemas.key(texts)));
+      out.write(keyOpening.length() == 0 ? keyOpening : keyOpening(texts, widenedKeys.of(cells)));
       key.write(out, cells);
       out.setLength(out.length() - 1);
       out.write(keyQualifier);
@@ -202,6 +211,13 @@ public final class DebeziumCodec implements Codec {
       }
       Writer.close(out, keyOpening);
     }
+  }
+
+  private Slice keyOpening(List<AmbiguousKeys.Member> texts, Map<Integer, IntegerType> integers) {
+    return texts.isEmpty() && integers.equals(widenedKeys.first())
+        ? keyOpening
+        : otherKeyOpenings.computeIfAbsent(
+            new KeySchema(texts, integers), _ -> opening(schemas.key(texts, integers)));
   }
 
   static Slice opening(String schema) {

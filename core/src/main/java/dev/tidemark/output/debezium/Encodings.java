@@ -1,6 +1,7 @@
 package dev.tidemark.output.debezium;
 
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.IntegerType;
 import dev.tidemark.output.json.JsonValue;
 import dev.tidemark.output.json.PlainValue;
 import java.util.Objects;
@@ -37,6 +38,16 @@ final class Encodings {
     return of(type, column.kind(), decimalStrings, keyPrecision);
   }
 
+  static Encoding of(IntegerType type) {
+    String name =
+        switch (type) {
+          case SMALLINT -> "int16";
+          case INTEGER -> "int32";
+          case BIGINT -> "int64";
+        };
+    return Encoding.plain(name, INTEGER);
+  }
+
   private static Encoding of(
       String type, Column.Kind kind, boolean decimalStrings, boolean keyPrecision) {
     Matcher modifiers = MODIFIERS.matcher(type);
@@ -46,9 +57,9 @@ final class Encodings {
     int digits = sized ? size : MICROS_DIGITS;
     String name = modifiers.replaceFirst("");
     return switch (name) {
-      case "smallint" -> Encoding.plain("int16", INTEGER);
-      case "integer" -> Encoding.plain("int32", INTEGER);
-      case "bigint", "oid" -> Encoding.plain("int64", INTEGER);
+      case "smallint" -> of(IntegerType.SMALLINT);
+      case "integer" -> of(IntegerType.INTEGER);
+      case "bigint", "oid" -> of(IntegerType.BIGINT);
       case "boolean" -> byKind(Column.Kind.BOOLEAN);
       case "real" -> Numbers.floating("float");
       case "double precision" -> Numbers.floating("double");

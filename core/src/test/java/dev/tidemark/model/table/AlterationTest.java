@@ -58,6 +58,35 @@ class AlterationTest {
     assertThat(Alteration.between(excluding, OLD, List.of())).isEmpty();
   }
 
+  @Test
+  void byNamesAColumnMayHaveAnotherIdAndPlace() {
+    Shape next = shape("8 id bigint", "9 c text", "2 b text", "3 a uuid");
+    Alteration alteration = Alteration.byNames(OLD, next).orElseThrow();
+
+    assertThat(convert(alteration, next, "7", "x", "y")).containsExactly("7", null, "y", null);
+  }
+
+  @Test
+  void columnsThatOnlyChangePlacesChangeTheImages() {
+    Shape next = shape("1 id integer", "2 b text", "3 a text");
+    Alteration alteration = Alteration.byNames(OLD, next).orElseThrow();
+
+    assertThat(alteration.changesImages()).isTrue();
+    assertThat(convert(alteration, next, "7", "x", "y")).containsExactly("7", "y", "x");
+  }
+
+  @Test
+  void namesLeadToNoOtherKeyAndAcrossNoExclusion() {
+    Shape narrow = shape("1 id integer", "3 b text");
+    Shape excluding =
+        new Shape(OLD.name(), 9, 1, narrow.columns(), OLD.key(), List.of(), List.of("a"));
+
+    assertThat(Alteration.byNames(OLD, shape("1 id text", "2 a text"))).isEmpty();
+    assertThat(Alteration.byNames(OLD, shape("2 a text", "1 id integer"))).isEmpty();
+    assertThat(Alteration.byNames(OLD, excluding)).isEmpty();
+    assertThat(Alteration.byNames(excluding, OLD)).isEmpty();
+  }
+
   private static Optional<Alteration> between(Shape next, Shape.Added... added) {
     return Alteration.between(OLD, next, List.of(added));
   }

@@ -127,8 +127,10 @@ final class MarkChooser {
       return new Decision(table.placement(), null, 0);
     }
     Settings settings =
-        config.settings(
-            table.name(), table.listing().parents(), table.lanes(), binding.history().evolves());
+        config
+            .settings(
+                table.name(), table.listing().parents(), table.lanes(), binding.history().evolves())
+            .notingKeyOf(shape);
     if (table.need() == RequiredAction.AUDIT
         && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
       audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
