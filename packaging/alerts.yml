@@ -46,6 +46,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.table }} is not being captured. tidemark status names the remedy."
+      - alert: TidemarkTableRecopying
+        # An operator who has asked for it knows. The series pauses while the coordinator changes.
+        expr: max by (pipeline, table, cause) (max_over_time(tidemark_table_recopying{cause!="request"}[2m]))
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.table }} is being read again ({{ $labels.cause }}), and its consumers are behind until that ends."
       - alert: TidemarkGap
         # A gap usually follows an outage, in which there were no samples.
         # After a restore positions can be lower than before, but the epoch is higher.

@@ -45,3 +45,18 @@ tests:
         eval_time: 110m
         exp_samples: [{ labels: '{pipeline="orders"}', value: 1 }]
       - { expr: 'ALERTS{alertname="TidemarkGap"}', eval_time: 140m, exp_samples: [] }
+  - name: a long copy after a migration outlasts a coordinator, beside a short one and one that was asked for
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_table_recopying{instance="a",pipeline="orders",table="public.big",cause="schema"}', values: 1x2 stale }
+      - { series: 'tidemark_table_recopying{instance="b",pipeline="orders",table="public.big",cause="schema"}', values: _x4 1x10 stale }
+      - { series: 'tidemark_table_recopying{instance="b",pipeline="orders",table="public.small",cause="truncate"}', values: _x4 1 stale }
+      - { series: 'tidemark_table_recopying{instance="b",pipeline="orders",table="public.asked",cause="request"}', values: 1x20 }
+    alert_rule_test:
+      - alertname: TidemarkTableRecopying
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { pipeline: orders, table: public.big, cause: schema, severity: ticket }
+            exp_annotations:
+              summary: public.big is being read again (schema), and its consumers are behind until that ends.
+      - { alertname: TidemarkTableRecopying, eval_time: 18m, exp_alerts: [] }

@@ -148,7 +148,8 @@ public final class Fixtures {
         0,
         false,
         0,
-        false);
+        false,
+        null);
   }
 
   public static Mark.Start withSeqBase(Mark.Start start, long base) {

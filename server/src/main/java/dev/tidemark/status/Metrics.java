@@ -69,6 +69,12 @@ final class Metrics {
         sample(1, "table", table.name(), "state", table.state());
       }
     }
+    family("table_recopying", "One series for each table that is being read again.");
+    for (Status.Table table : status.tables()) {
+      if (table.recopy() != null) {
+        sample(1, "table", table.name(), "cause", table.recopy().label());
+      }
+    }
   }
 
   void addMirror(MirrorProgress mirror, OptionalLong lagMillis) {

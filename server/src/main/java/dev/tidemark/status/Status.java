@@ -2,6 +2,7 @@ package dev.tidemark.status;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.Recopy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -52,6 +53,7 @@ public record Status(
    * @param waiting whether the copy waits for transactions that were open when it started
    * @param map a {@link dev.tidemark.model.chunk.CopyMap}
    * @param scanPercent how much of a scan has been read, while that goes on; else zero
+   * @param recopy why it is being read again, or is about to be; null in a first copy
    */
   public record Table(
       String name,
@@ -68,7 +70,13 @@ public record Status(
       boolean waiting,
       String map,
       int scanPercent,
-      LaneProgress.@Nullable Gap gap) {
+      LaneProgress.@Nullable Gap gap,
+      @Nullable Recopy recopy) {
+
+    @JsonProperty("recopy_note")
+    public @Nullable String recopyNote() {
+      return recopy == null ? null : "read again because " + recopy.reason();
+    }
 
     public boolean live() {
       return state.equals("live");

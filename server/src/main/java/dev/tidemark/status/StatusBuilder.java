@@ -6,6 +6,7 @@ import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.model.chunk.CopyMap;
 import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
@@ -190,7 +191,20 @@ final class StatusBuilder {
             own.stream().anyMatch(LaneProgress::waiting),
             map,
             own.isEmpty() ? 0 : own.getFirst().scanPercent(),
-            first(own, LaneProgress::gap)));
+            first(own, LaneProgress::gap),
+            state == TableState.LIVE || state == TableState.FAILED
+                ? null
+                : recopy(placement, own)));
+  }
+
+  /** A table that moves gets new lanes, which know nothing of its past. */
+  private static @Nullable Recopy recopy(Placement placement, List<LaneProgress> lanes) {
+    // The other lanes of one that has had a cause may know only that they must follow it.
+    return lanes.stream()
+        .map(LaneProgress::recopy)
+        .filter(Objects::nonNull)
+        .min(Comparator.comparing(why -> why == Recopy.DOUBT))
+        .orElse(placement.version() > 0 ? Recopy.MOVE : null);
   }
 
   /** Heartbeats commit ten times a second, so the age of the latest commit is the lag. */

@@ -110,7 +110,8 @@ public final class StatusText {
               + (table.paused() ? "  paused" : "")
               + (table.waiting() ? "  " + WAITING : "");
     }
-    return List.of(table.name(), table.state(), Units.count(table.rows()), detail);
+    String note = table.recopyNote() == null ? "" : "  " + table.recopyNote();
+    return List.of(table.name(), table.state(), Units.count(table.rows()), (detail + note).strip());
   }
 
   private static List<String> row(Status.Node node) {

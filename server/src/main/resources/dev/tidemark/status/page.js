@@ -121,6 +121,7 @@ function copyCell(table) {
     table.scan_percent > 0 && `scanned ${table.scan_percent}%`,
     table.state !== "live" && table.paused && "paused",
     table.waiting && "waiting for transactions open in the source",
+    table.recopy_note,
     table.gap && `changes from ${table.gap.from} to ${table.gap.to} may have no events`,
   ];
   const cells = [...table.map].map((cell) => element("i", CELLS[cell] ?? ""));

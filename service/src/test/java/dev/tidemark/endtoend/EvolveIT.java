@@ -121,6 +121,28 @@ class EvolveIT {
   }
 
   @Test
+  void statusSaysWhyATableIsReadAgain() {
+    try (Rig rig = evolving().build()) {
+      start(rig, TABLES);
+      rig.run("pause").succeeded();
+      sql(rig, "ALTER TABLE keyed ALTER qty TYPE bigint");
+      rig.watch()
+          .await(
+              "it is read again",
+              () -> lanes(rig).stream().anyMatch(lane -> lane.state().hasCopy()));
+
+      JsonNode tables = rig.run("status", "--json").json().get("tables");
+      assertThat(tables.valueStream().map(table -> table.get("recopy").toString()))
+          .containsExactly("\"schema\"", "null");
+      assertThat(rig.run("status").out()).containsOnlyOnce("read again because a migration");
+
+      rig.run("resume").succeeded();
+      assertThat(rig.run("status", "--wait-live", "150").succeeded().out())
+          .doesNotContain("read again");
+    }
+  }
+
+  @Test
   void aCopyGoesOnWhereItWas() {
     try (Rig rig = evolving().set("copy.chunk_mb", 0.1).set("source.max_read_mb_s", 1).build()) {
       migrate(

@@ -42,6 +42,9 @@ class StatusPageIT {
       assertThat(browser.texts("main img, main b")).isEmpty();
       assertThat(browser.texts("#tables .map .copied")).hasSize(2);
       assertThat(browser.texts("#tables .map .reading")).hasSize(1);
+      assertThat(browser.texts("#tables td:last-child"))
+          .filteredOn(text -> text.contains("read again because it has moved"))
+          .hasSize(1);
       assertThat(browser.texts("#lag, #headroom")).containsExactly("100 ms", "8.0 GiB");
       assertThat(browser.texts("#nodes td"))
           .startsWith("host", "7")
@@ -71,7 +74,8 @@ class StatusPageIT {
     int poll = polls.incrementAndGet();
     List<LaneProgress> lanes = new ArrayList<>();
     lanes.add(lane(placement(MARKUP, 0), 0, TableState.FAILED, 0, ""));
-    lanes.add(lane(placement("big", 0), 0, TableState.COPYING, 10L * poll, "##>+."));
+    lanes.add(
+        lane(placement("big", 0).withVersion(1, 0), 0, TableState.COPYING, 10L * poll, "##>+."));
     for (int table = 0; table < 3998; table++) {
       lanes.add(lane(placement("table_%04d".formatted(table), 0), 0, TableState.LIVE, poll, ""));
     }

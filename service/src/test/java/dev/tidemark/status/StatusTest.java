@@ -86,6 +86,23 @@ class StatusTest {
   }
 
   @Test
+  void onlyATableThatIsReadAgainHasASeriesWithItsCause() {
+    Status status =
+        status(
+            NOW_MILLIS,
+            List.of(
+                lane(placement("first", 0), 0, TableState.COPYING, 1, ">"),
+                lane(placement("moving", 0).withVersion(1, 0), 0, TableState.COPYING, 1, ">"),
+                lane(placement("moved", 0).withVersion(1, 0), 0, TableState.LIVE, 1, "")));
+    Metrics metrics = new Metrics("orders");
+    metrics.addPipeline(status);
+
+    assertThat(metrics.text().lines().filter(line -> line.startsWith("tidemark_table_recopying")))
+        .containsExactly(
+            "tidemark_table_recopying{pipeline=\"orders\",table=\"public.moving\",cause=\"move\"} 1");
+  }
+
+  @Test
   void aRepairIsMeasuredByItsMap() {
     Status status =
         status(NOW_MILLIS, List.of(lane(placement("a", 0), 0, TableState.REPAIRING, 1000, "###>")));

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
@@ -78,7 +79,7 @@ record Evolution(Alteration alteration, Capture next) {
         && (copy == null ? lane.isLive() : copy.survives(table.get()))) {
       lane.goOnAltered(table.get());
     } else {
-      lane.freeze();
+      lane.freeze(Recopy.SCHEMA);
       lane.setTable(old.with(next.shape(), List.of()));
     }
   }

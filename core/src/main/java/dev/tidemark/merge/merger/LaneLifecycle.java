@@ -4,6 +4,7 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Tombstone;
 import java.util.Optional;
@@ -131,7 +132,7 @@ final class LaneLifecycle {
         // The log did not announce the change, so it may be older than this generation.
         lane.note(new Events.Break(stale.generation() - 1));
       }
-      lane.freeze();
+      lane.freeze(Recopy.SCHEMA);
     }
   }
 
@@ -166,7 +167,7 @@ final class LaneLifecycle {
     } else if (lane.events().following() && !lane.isOf(relation)) {
       // No table takes a name before the last has left it, so the log is wrong about one of them.
       lane.unfollow();
-      lane.freeze();
+      lane.freeze(Recopy.NAME);
     } else if (!lane.follows(relation)) {
       if (!lane.work().awaitsOperator() && !(lane.work() instanceof Work.Pending)) {
         lane.move(Work.Step.REOPEN);
@@ -234,6 +235,7 @@ final class LaneLifecycle {
 
   static void approve(LaneState lane) {
     if (lane.output.obstacle().isEmpty() && !(lane.work() instanceof Work.Retired)) {
+      lane.explain(Recopy.REQUEST);
       lane.move(Work.Step.APPROVE);
     }
   }

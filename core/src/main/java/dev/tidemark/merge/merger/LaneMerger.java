@@ -9,6 +9,7 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
@@ -49,7 +50,7 @@ final class LaneMerger {
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
       if (lane.work().active()) {
-        lane.freeze();
+        lane.freeze(Recopy.SCHEMA);
       }
     } else if (change.before().hasRawCharacters() || change.after().hasRawCharacters()) {
       lane.unfollow();

@@ -62,7 +62,8 @@ final class LaneReporter {
         lane.output.ownSeq(),
         lane.output.isLeft(),
         disowned && relation == 0 ? lane.output.owner() : 0,
-        copy != null && copy.capture().byPage());
+        copy != null && copy.capture().byPage(),
+        lane.recopy());
   }
 
   private static boolean awaitsItsJump(LaneState lane) {

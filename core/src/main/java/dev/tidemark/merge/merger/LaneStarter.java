@@ -1,6 +1,7 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Settings;
@@ -61,6 +62,9 @@ final class LaneStarter {
       lane.stop(objection.get());
       return;
     }
+    if (output.isStarted()) {
+      lane.explain(causeOf(output.capture(), next));
+    }
     follow(lane, start);
     Origin why = leaveEarlierRows(output, start);
     boolean goesOn = output.count() instanceof Count.Exact && !output.owesTruncate(next);
@@ -77,6 +81,17 @@ final class LaneStarter {
       evolution.ifPresent(output::alter);
     }
     carryOut(lane, plan, start);
+  }
+
+  /** For a start that nothing in the log has called for. */
+  private static Recopy causeOf(Capture old, Capture next) {
+    if (old.shape().relation() != next.shape().relation()) {
+      return Recopy.NAME;
+    }
+    if (old.shape().layout() != next.shape().layout()) {
+      return Recopy.SCHEMA;
+    }
+    return old.settings().equals(next.settings()) ? Recopy.DOUBT : Recopy.CONFIG;
   }
 
   /** Has the lane take the table's changes, with its seq above any that were lost. */

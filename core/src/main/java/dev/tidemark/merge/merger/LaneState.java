@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Capture;
@@ -63,6 +64,7 @@ final class LaneState {
   private long attachedTo;
   private long stoppedPos;
   private boolean overwritten;
+  private @Nullable Recopy recopy;
 
   LaneState(ShardContext shard, SavedLane saved) {
     this.shard = shard;
@@ -80,6 +82,7 @@ final class LaneState {
     attachedTo = saved.attachedTo();
     stoppedPos = firstStop(saved.stoppedPos());
     overwritten = saved.overwritten();
+    recopy = saved.recopy();
     Optional.ofNullable(saved.table() == null ? saved.output().capture() : saved.table())
         .ifPresent(this::setTable);
     copy = saved.copy() == null ? null : new LaneCopy(this, table().capture(), saved.copy());
@@ -104,7 +107,8 @@ final class LaneState {
         attachedTo,
         overwritten,
         slot.rank(),
-        stoppedPos);
+        stoppedPos,
+        recopy);
   }
 
   Work work() {
@@ -127,7 +131,10 @@ final class LaneState {
   /** Ends the generation and any copy. What was emitted stays as it is. */
   void move(Work.Move move) {
     if (move != Work.Step.FREEZE || work.active() || work instanceof Work.Pending) {
-      work = work.after(move);
+      if (move instanceof Work.Failed) {
+        explain(Recopy.FAILURE);
+      }
+      setWork(work.after(move));
       generation = shard.pos();
       stoppedPos = work.active() ? 0 : firstStop(stoppedPos);
       dropCopies();
@@ -140,7 +147,28 @@ final class LaneState {
         : known;
   }
 
+  private void setWork(Work next) {
+    work = next;
+    recopy = (next instanceof Work.Live || next instanceof Work.Retired) ? null : recopy;
+  }
+
+  /** Call before the table's next read is called for. The first cause stands until it is live. */
+  void explain(Recopy why) {
+    if (recopy == null && output.isStarted() && !(work instanceof Work.Retired)) {
+      recopy = why;
+    }
+  }
+
+  @Nullable Recopy recopy() {
+    return recopy;
+  }
+
   void freeze() {
+    freeze(Recopy.DOUBT);
+  }
+
+  void freeze(Recopy why) {
+    explain(why);
     move(Work.Step.FREEZE);
   }
 
@@ -152,7 +180,7 @@ final class LaneState {
   /** The last chunk is out. The generation stays, as nothing has cast doubt on it. */
   void complete() {
     output.note(Rows.Fact.CONFIRMED);
-    work = work.after(Work.Step.COMPLETE);
+    setWork(work.after(Work.Step.COMPLETE));
     dropCopies();
   }
 
@@ -191,7 +219,7 @@ final class LaneState {
       output.note(Rows.Fact.UNDONE);
     }
     watch = null;
-    freeze();
+    freeze(Recopy.GAP);
   }
 
   boolean hasTable() {
@@ -303,6 +331,7 @@ final class LaneState {
   void copyAfterTruncate() {
     LaneCopy.Saved ended = copy == null ? null : copy.save();
     boolean fresh = output.rows() == Rows.NONE;
+    explain(Recopy.TRUNCATE);
     move(fresh ? Work.Step.COPY : Work.Step.REPAIR);
     LaneCopy.Terms terms = terms(fresh ? LaneCopy.Mode.FRESH : LaneCopy.Mode.REPAIR, 0, 0);
     long txid = shard.transaction.txid();

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     confirmation calls for a fresh copy
  * @param rank as in its {@link Placement.Slot}
  * @param stoppedPos where it first failed or retired since its last copy began; or zero
+ * @param recopy as in its report
  */
 record SavedLane(
     Placement placement,
@@ -34,7 +36,8 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long attachedTo,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean overwritten,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int rank,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stoppedPos) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stoppedPos,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Recopy recopy) {
 
   static SavedLane blank(Placement placement, int index) {
     return blank(placement, index, LaneOutput.Saved.NEW);
@@ -60,6 +63,7 @@ record SavedLane(
         0,
         false,
         placement.slot(index).rank(),
-        0);
+        0,
+        null);
   }
 }

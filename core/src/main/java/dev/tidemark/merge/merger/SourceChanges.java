@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
@@ -46,7 +47,7 @@ final class SourceChanges {
       } else if (lane.mirrorsItsTable()) {
         lane.copyAfterTruncate();
       } else {
-        lane.freeze();
+        lane.freeze(Recopy.TRUNCATE);
       }
     }
   }
@@ -55,7 +56,7 @@ final class SourceChanges {
   static void unsent(LaneState lane, Mark.Unsent unsent) {
     if (lane.events().following() && unsent.concerns(lane.table().capture().shape().relation())) {
       lane.announceGap(unsent.above(), lane.shard.pos());
-      lane.freeze();
+      lane.freeze(Recopy.GAP);
     }
   }
 
@@ -184,7 +185,7 @@ final class SourceChanges {
     if (current && before != null && !now.continues(before)) {
       invalidate(lane);
     } else if (current && now.fields().size() > lane.table().capture().shape().columns().size()) {
-      lane.freeze();
+      lane.freeze(Recopy.SCHEMA);
     } else if (!now.enums().isEmpty()) {
       // Where a new column and a new label overlap, neither's announcement has the other.
       redefine(lane, now.addLabelsTo(lane.table().capture().shape()), current);
@@ -224,6 +225,7 @@ final class SourceChanges {
         lane.unfollow();
       }
       case Description.Usable _, Description.Refused _ -> {
+        lane.explain(Recopy.NAME);
         invalidate(lane);
         if (hasName) {
           lane.unfollow();
@@ -232,7 +234,7 @@ final class SourceChanges {
         }
       }
       case Description.Dropped _ -> {
-        lane.freeze();
+        lane.freeze(Recopy.NAME);
         lane.note(Events.Simple.DROP);
       }
     }
@@ -277,7 +279,7 @@ final class SourceChanges {
     } else if (leaves
         || !lane.mirrorsItsTable()
         || (lane.copy() != null && old.with(shape, old.chunkColumns()).reorders(old))) {
-      lane.freeze();
+      lane.freeze(Recopy.SCHEMA);
     }
     redefine(lane, shape, sameRows && !leaves);
   }
@@ -309,6 +311,7 @@ final class SourceChanges {
     LaneOutput output = lane.output;
     long relation = lane.table().capture().shape().relation();
     boolean own = output.isOf(relation);
+    lane.explain(Recopy.SCHEMA);
     // DDL after a detach takes no rows, as the detach has settled those.
     boolean stops =
         own && !output.rows().dropped() && output.capture().settings().stopOnSchemaChange();
@@ -319,6 +322,6 @@ final class SourceChanges {
     if (own) {
       output.note(Rows.Fact.REWRITTEN);
     }
-    lane.freeze();
+    lane.freeze(Recopy.SCHEMA);
   }
 }

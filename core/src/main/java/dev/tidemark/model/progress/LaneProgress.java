@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param closed whether its rows have stayed when their table ceased to be captured
  * @param owedRelation that of the rows which it has yet to delete, while {@code relation} is zero
  * @param byPage whether its copy goes by page, so that the journal must have its changes' pages
+ * @param recopy why it has ceased to be live, or has begun its first copy anew; else null
  */
 public record LaneProgress(
     Placement placement,
@@ -80,7 +81,8 @@ public record LaneProgress(
     long ownSeq,
     boolean closed,
     long owedRelation,
-    boolean byPage) {
+    boolean byPage,
+    @Nullable Recopy recopy) {
 
   /** The relation whose rows it has or owes; zero if that is not known. */
   public long owner() {
@@ -128,7 +130,8 @@ public record LaneProgress(
         ownSeq,
         closed,
         owedRelation,
-        byPage);
+        byPage,
+        recopy);
   }
 
   /** Whether it has no events until the coordinator starts it, for which it needs no operator. */
@@ -184,7 +187,8 @@ public record LaneProgress(
         0,
         false,
         0,
-        false);
+        false,
+        null);
   }
 
   /** For a lane that has ended. */
@@ -233,7 +237,8 @@ public record LaneProgress(
         ownSeq,
         closed,
         owedRelation,
-        byPage);
+        byPage,
+        recopy);
   }
 
   /**
@@ -279,7 +284,8 @@ public record LaneProgress(
         ownSeq,
         closed,
         owedRelation,
-        byPage);
+        byPage,
+        recopy);
   }
 
   public boolean asksFor(Ask ask) {

@@ -224,7 +224,8 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long owedRelation,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPage) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPage,
+      @Nullable Recopy recopy) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -297,7 +298,8 @@ public final class ProgressJson {
           lane.ownSeq(),
           lane.closed(),
           lane.owedRelation(),
-          lane.byPage());
+          lane.byPage(),
+          lane.recopy());
     }
 
     LaneProgress toModel() {
@@ -369,7 +371,8 @@ public final class ProgressJson {
           ownSeq,
           closed,
           owedRelation,
-          byPage);
+          byPage,
+          recopy);
     }
   }
 }
