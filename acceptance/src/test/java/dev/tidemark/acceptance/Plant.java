@@ -104,6 +104,7 @@ enum Plant {
         r.gapFrom(),
         r.gapTo(),
         r.eventsTo(),
-        r.byPage());
+        r.byPage(),
+        r.alterations());
   }
 }

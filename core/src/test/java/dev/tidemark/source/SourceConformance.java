@@ -330,7 +330,7 @@ public abstract class SourceConformance {
     assertThat(wider.layout()).isNotEqualTo(shape.layout());
     assertThat(wider.wasWiderThan(shape)).isFalse();
     assertThat(session.capture(List.of(table)))
-        .containsExactly(new Description.Usable(wider.withPriorColumns(null)));
+        .containsExactly(new Description.Usable(wider.bare()));
     assertThatThrownBy(() -> session.snapshot(shape)).isInstanceOf(ShapeChangedException.class);
 
     database.begin().insert(table, 1L, "a", 1).commit();

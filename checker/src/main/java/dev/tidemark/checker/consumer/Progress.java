@@ -109,7 +109,8 @@ public final class Progress {
               lane.at("/gap/from").asLong(0),
               lane.at("/gap/to").asLong(0),
               lane.path("events_to").asLong(Long.MAX_VALUE),
-              lane.path("by_page").asBoolean(false));
+              lane.path("by_page").asBoolean(false),
+              lane.path("alterations").asInt(0));
       if (said.seq() > 0) {
         topics.add(lane.required("topic").asString());
       }

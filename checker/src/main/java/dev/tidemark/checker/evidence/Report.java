@@ -24,8 +24,8 @@ public record Report(
     long gapFrom,
     long gapTo,
     long eventsTo,
-    boolean byPage) {
-
+    boolean byPage,
+    int alterations) {
   public boolean live() {
     return state.equals("live");
   }
@@ -52,7 +52,8 @@ public record Report(
         gapFrom,
         gapTo,
         Math.min(eventsTo, lastPos),
-        false);
+        false,
+        alterations);
   }
 
   boolean sameStateAs(Report other) {

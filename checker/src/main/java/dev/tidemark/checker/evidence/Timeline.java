@@ -90,7 +90,11 @@ public final class Timeline {
     boolean owed = phases.getLast().owesEvents() && !report.stopped();
     boolean running = report.live() || report.copying();
     boolean restarted = previous == null || previous.generation() != report.generation();
-    if (running && (restarted || phases.getLast().promise() == Promise.UNSURE)) {
+    boolean goesOn =
+        previous != null
+            && report.sameStateAs(previous)
+            && report.alterations() > previous.alterations();
+    if (running && !goesOn && (restarted || phases.getLast().promise() == Promise.UNSURE)) {
       copies++;
     }
     if (restarted || !running) {

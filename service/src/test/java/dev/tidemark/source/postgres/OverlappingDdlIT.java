@@ -83,7 +83,7 @@ class OverlappingDdlIT {
 
     List<Altered> alterations = database.alterations(shape);
     assertThat(alterations.stream().anyMatch(Altered::imagesChanged)).isEqualTo(changes);
-    assertThat(alterations.getLast().now().usableShape().orElseThrow().withPriorColumns(null))
+    assertThat(alterations.getLast().now().usableShape().orElseThrow().bare())
         .isEqualTo(database.describe("t").usableShape().orElseThrow());
   }
 

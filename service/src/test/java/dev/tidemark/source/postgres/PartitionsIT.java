@@ -68,8 +68,8 @@ class PartitionsIT {
     List<Altered> announced = database.events().stream().map(Altered.class::cast).toList();
     assertThat(announced).allMatch(each -> each.imagesChanged() == changed);
     assertThat(announced)
-        .<Description>extracting(each ->
-            new Description.Usable(each.now().usableShape().orElseThrow().withPriorColumns(null)))
+        .<Description>extracting(
+            each -> new Description.Usable(each.now().usableShape().orElseThrow().bare()))
         .containsExactlyInAnyOrderElementsOf(database.session().capture(names));
   }
 
