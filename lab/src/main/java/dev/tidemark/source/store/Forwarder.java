@@ -3,6 +3,7 @@ package dev.tidemark.source.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.gate.LogGates;
@@ -12,6 +13,7 @@ import dev.tidemark.store.client.LogHandler;
 import dev.tidemark.store.protocol.TableDefinition;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -78,10 +80,20 @@ final class Forwarder implements LogHandler, AutoCloseable {
       }
       case TRUNCATED -> pass(next -> next.truncate(table.relation()));
       case DROPPED -> pass(next -> next.altered(table.relation(), new Description.Dropped(), true));
-      case ALTERED, REWRITTEN ->
-          alter(table, Occasion.Logged.ALTERATION, cause == TableDefinition.Cause.REWRITTEN);
+      case ALTERED -> alter(table, Occasion.Logged.ALTERATION, null);
+      case REWRITTEN -> throw new IllegalArgumentException("a rewrite comes with its fill");
     }
-    byVersion.values().removeIf(old -> old.projection.relation() == table.relation());
+    forget(table);
+  }
+
+  @Override
+  public void rewritten(TableDefinition table, @Nullable Slice fill) {
+    List<Shape.Added> added =
+        fill == null
+            ? List.of()
+            : List.of(new Shape.Added(table.columnIds().getLast(), fill.text()));
+    alter(table, Occasion.Logged.ALTERATION, added);
+    forget(table);
   }
 
   @Override
@@ -91,7 +103,7 @@ final class Forwarder implements LogHandler, AutoCloseable {
       pass(next -> next.mark(content));
     } else if (channel.equals(LoggedEdit.channel(pipeline))) {
       LoggedEdit logged = LoggedEdit.decode(content);
-      alter(logged.table(), logged.edit(), false);
+      alter(logged.table(), logged.edit(), null);
     }
   }
 
@@ -112,13 +124,26 @@ final class Forwarder implements LogHandler, AutoCloseable {
     held.close();
   }
 
-  private void alter(TableDefinition table, Occasion occasion, boolean rewritten) {
+  private void forget(TableDefinition table) {
+    byVersion.values().removeIf(old -> old.projection.relation() == table.relation());
+  }
+
+  /**
+   * {@code added} is null unless the rows were rewritten. An excluded column's fill goes no
+   * further.
+   */
+  private void alter(TableDefinition table, Occasion occasion, @Nullable List<Shape.Added> added) {
     Passage passage = define(table, occasion);
+    Shape shape = new Projection(table, passage.denied()).shape();
+    List<Shape.Added> told =
+        (added == null || passage.reshapes())
+            ? null
+            : added.stream().filter(column -> shape.placeOf(column.id()) >= 0).toList();
     Description now =
         passage.refusal() == null
-            ? new Description.Usable(new Projection(table, passage.denied()).shape())
+            ? new Description.Usable(shape.withAdded(told))
             : new Description.Refused(Projection.name(table), passage.refusal());
-    pass(next -> next.altered(table.relation(), now, rewritten || passage.reshapes()));
+    pass(next -> next.altered(table.relation(), now, added != null || passage.reshapes()));
   }
 
   private Passage define(TableDefinition table, Occasion occasion) {

@@ -14,6 +14,13 @@ public interface LogHandler {
   /** The table was created, truncated, altered or dropped. */
   void defined(TableDefinition table, TableDefinition.Cause cause);
 
+  /**
+   * Each row has lost a column, or if there is a {@code fill}, has got a last one with that value.
+   */
+  default void rewritten(TableDefinition table, @Nullable Slice fill) {
+    defined(table, TableDefinition.Cause.REWRITTEN);
+  }
+
   void message(String channel, Slice content);
 
   void commit();

@@ -126,7 +126,11 @@ public final class LogReader {
       if (cause != TableDefinition.Cause.DROPPED) {
         byVersion.put(table.version(), table);
       }
-      handler.defined(table, cause);
+      if (cause == TableDefinition.Cause.REWRITTEN) {
+        handler.rewritten(table, fill);
+      } else {
+        handler.defined(table, cause);
+      }
     }
 
     @Override
