@@ -7,12 +7,14 @@ import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Ports;
 import dev.tidemark.acceptance.source.Psql;
 import dev.tidemark.testing.PostgresServer;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,10 +123,18 @@ class QuickStartIT {
       String value = words.get(i + 1);
       switch (words.get(i)) {
         case "-c" -> run(server, database, value + ";");
-        case "-f" -> run(server, database, Files.readString(folder.resolve(value)));
+        case "-f" -> run(server, database, withIncludes(value));
         default -> assertThat(words.get(i)).isIn("-d", "-v");
       }
     }
+  }
+
+  private String withIncludes(String file) throws IOException {
+    String script = Files.readString(folder.resolve(file));
+    Matcher include = Pattern.compile("\\\\set ON_ERROR_STOP on\\n\\\\ir '(.*)'").matcher(script);
+    return include.find()
+        ? script.replace(include.group(), Files.readString(folder.resolve(include.group(1))))
+        : script;
   }
 
   /** A step that the script hands over to a superuser is run as one. */

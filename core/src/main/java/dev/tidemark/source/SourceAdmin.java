@@ -3,6 +3,7 @@ package dev.tidemark.source;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,14 @@ public interface SourceAdmin {
 
   /** A script that sets the source up by hand, followed by its undo. */
   String setUpScript();
+
+  /** As {@link #setUpScript}. A source whose script has a long fixed part puts that in the file. */
+  default String setUpScript(Include fixedPart) {
+    return setUpScript();
+  }
+
+  /** A file that lies beside the script, and what writes it. */
+  record Include(String name, Consumer<String> store) {}
 
   /** Whether an earlier release has set it up, whose nodes that script would shut out. */
   default boolean isOfEarlierRelease() {

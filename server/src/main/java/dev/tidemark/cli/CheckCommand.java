@@ -1,13 +1,18 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.ConfigException;
 import dev.tidemark.config.Sources;
 import dev.tidemark.control.Checks;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +25,13 @@ final class CheckCommand implements Callable<Integer> {
   @Option(names = "--sql", description = "Prints the script that sets the source up, and its undo.")
   private boolean sql;
 
+  @Option(
+      names = "--fixed-part",
+      paramLabel = "FILE",
+      description =
+          "With --sql, writes the script's long fixed part to this file, and prints the rest.")
+  private @Nullable Path fixedPart;
+
   @Option(names = "--all", description = "Lists each table's problem by itself, with its own fix.")
   private boolean all;
 
@@ -27,11 +39,19 @@ final class CheckCommand implements Callable<Integer> {
   public Integer call() {
     Config config = configOption.load();
     Source source = Sources.open(config);
+    if (fixedPart != null && !sql) {
+      throw new ConfigException("--fixed-part needs --sql");
+    }
     if (sql) {
       if (source.admin().isOfEarlierRelease()) {
         requireUpgraded(config);
       }
-      terminal.out().println(source.admin().setUpScript());
+      terminal
+          .out()
+          .println(
+              fixedPart == null
+                  ? source.admin().setUpScript()
+                  : source.admin().setUpScript(include(fixedPart)));
       return 0;
     }
     ProblemReport report = new ProblemReport(terminal, !all);
@@ -49,6 +69,18 @@ final class CheckCommand implements Callable<Integer> {
     }
     Checks.forecast(config).ifPresent(forecast -> new ForecastReport(terminal, forecast).print());
     return sound ? 0 : 1;
+  }
+
+  private static SourceAdmin.Include include(Path file) {
+    return new SourceAdmin.Include(
+        String.valueOf(file.getFileName()),
+        text -> {
+          try {
+            Files.writeString(file, text);
+          } catch (IOException e) {
+            throw new ConfigException("--fixed-part: cannot write " + file + ": " + e);
+          }
+        });
   }
 
   /** The script shuts the old nodes out, and they are the remedy if the upgrade refuses. */

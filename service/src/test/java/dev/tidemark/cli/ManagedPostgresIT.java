@@ -49,7 +49,7 @@ class ManagedPostgresIT {
       operator = commands;
       createTables();
       checkNamesAPooler();
-      theFirstCheckIsShortAndPutsTheUsersWorkFirst();
+      theFirstCheckIsShortAndOnlyNotesAMaterializedView();
       theScriptRunsWithoutASuperusersRights();
       aTableOfAnotherOwnerFailsAlone();
       grantsOnTheCapturedColumnsAreEnough();
@@ -99,12 +99,12 @@ class ManagedPostgresIT {
     }
   }
 
-  private void theFirstCheckIsShortAndPutsTheUsersWorkFirst() throws IOException {
+  private void theFirstCheckIsShortAndOnlyNotesAMaterializedView() throws IOException {
     configure("");
     List<String> lines = failingCheck();
     assertThat(lines).hasSizeLessThan(20).noneMatch(line -> line.contains("pooler"));
-    assertThat(lines.get(1)).contains("public.totals is a materialized view");
-    assertThat(lines.get(3)).contains("check --sql", "fixes the rest");
+    assertThat(lines).anyMatch(line -> line.contains("note: public.totals is a materialized view"));
+    assertThat(lines.get(1)).contains("check --sql", "fixes these");
     assertThat(String.join("\n", lines))
         .contains("33 tables lack REPLICA IDENTITY FULL", "30 tables may not be read");
     assertThat(failingCheck("--all"))

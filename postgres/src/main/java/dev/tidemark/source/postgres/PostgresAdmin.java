@@ -24,6 +24,7 @@ import dev.tidemark.source.postgres.setup.SlotFloor;
 import dev.tidemark.source.postgres.standby.Standbys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Checks a database, writes its set-up script, and removes what Tidemark made in it. */
@@ -105,9 +106,21 @@ record PostgresAdmin(
 
   @Override
   public String setUpScript() {
+    return setUpScript(Optional.empty());
+  }
+
+  @Override
+  public String setUpScript(Include fixedPart) {
+    return setUpScript(Optional.of(fixedPart));
+  }
+
+  private String setUpScript(Optional<Include> fixedPart) {
     try (Database database = connector.openCommand()) {
       return SetUpScript.write(
-          checks(database), installation, Inventory.take(database, options, installation.role()));
+          checks(database),
+          installation,
+          Inventory.take(database, options, installation.role()),
+          fixedPart);
     }
   }
 

@@ -44,13 +44,14 @@ public final class CaptureProblems {
   }
 
   static Problem noTable(TableName name) {
-    return new Problem(
-            name + " is a materialized view or foreign table, which the log does not cover",
-            "add it to source.exclude")
+    return Problem.note(
+            name
+                + " is a materialized view or foreign table, which the log does not cover, so it is left out",
+            "capture the tables behind it; source.exclude silences this note")
         .grouped(
             name,
-            "materialized views or foreign tables are not covered by the log",
-            "add them to source.exclude");
+            "materialized views or foreign tables are not covered by the log, so they are left out",
+            "capture the tables behind them; source.exclude silences this note");
   }
 
   static Problem unloggedColumn(TableName name, String column) {

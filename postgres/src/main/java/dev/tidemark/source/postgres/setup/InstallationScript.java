@@ -105,6 +105,11 @@ final class InstallationScript {
   private InstallationScript() {}
 
   static String write(Installation installation) {
+    return objects(installation) + selection(installation);
+  }
+
+  /** The part that is the same for every database, given the pipeline's name and role. */
+  static String objects(Installation installation) {
     String parts =
         PARTS.stream()
             .map(part -> Names.resource(InstallationScript.class, part))
@@ -132,11 +137,10 @@ final class InstallationScript {
             .replace("@odd_money@", Inventory.ODD_MONEY)
             .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
     return installation
-            .names()
-            .sql(script)
-            .replace("@role@", Names.quote(installation.role()))
-            .replace("@role_name@", Names.literal(installation.role()))
-        + selection(installation);
+        .names()
+        .sql(script)
+        .replace("@role@", Names.quote(installation.role()))
+        .replace("@role_name@", Names.literal(installation.role()));
   }
 
   /** Tells the event triggers which new tables are wanted. */

@@ -1,11 +1,13 @@
 package dev.tidemark.source.postgres.setup;
 
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.postgres.catalog.InventoriedTable;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -19,10 +21,14 @@ public final class SetUpScript {
 
   private SetUpScript() {}
 
-  public static String write(ServerChecks server, Installation installation, Inventory inventory) {
+  /** With no file for its fixed part, the script has that in line. */
+  public static String write(
+      ServerChecks server,
+      Installation installation,
+      Inventory inventory,
+      Optional<SourceAdmin.Include> fixedPart) {
     SetUpScript script = new SetUpScript();
-    script.steps.add(
-        "-- Sets this database up for Tidemark. Run it with psql, as an administrator.");
+    script.steps.add(installation.names().sql(Names.resource(SetUpScript.class, "overview.sql")));
     // The database's owner chooses its defaults, and could have the text below mean something else.
     script.add(SETTINGS, SETTINGS);
     // The triggers log messages too, so this cannot wait for the first node.
@@ -38,7 +44,9 @@ public final class SetUpScript {
                     + " WHERE slot_name = '@name@' AND database = current_database();"));
     script.undo.addAll(installation.undo());
     script.settings(server);
-    script.steps.add(InstallationScript.write(installation));
+    String objects = InstallationScript.objects(installation);
+    script.steps.add(fixedPart.map(file -> include(file, objects)).orElse(objects));
+    script.steps.add(InstallationScript.selection(installation));
     script.role(server);
     script.futureTables(server);
     script.tables(installation.names(), inventory);
@@ -48,6 +56,22 @@ public final class SetUpScript {
             + " If another pipeline stays, leave out those for the server, and for a role that it uses.");
     script.undo.forEach(line -> script.steps.add("-- " + line));
     return String.join("\n", script.steps) + "\n";
+  }
+
+  /**
+   * If the file were missing and psql went on, the calls below could reach another user's
+   * functions.
+   */
+  private static String include(SourceAdmin.Include file, String objects) {
+    file.store().accept(objects);
+    return """
+    -- Version %d of the functions, triggers and publications. They depend only on the pipeline's name and role.
+    \\set ON_ERROR_STOP on
+    \\ir '%s'
+    """
+        .formatted(
+            InstallationScript.VERSION,
+            file.name().replace("\\", "\\\\").replace("'", "''").replace("\n", "\\n"));
   }
 
   private void raise(String level, Problem problem) {

@@ -1,0 +1,23 @@
+-- Sets this database up for Tidemark. Run it with psql, as an administrator. Its undo is at the end.
+--
+-- PRIVILEGES. Tidemark's role gets:
+--   REPLICATION, to read the log through the slot @name@, which the first node makes.
+--   SELECT on each captured table and USAGE on its schema, to copy it. Default privileges cover new tables.
+--   USAGE on the schema @name@, and EXECUTE on some of its functions. They run as you, and write
+--     marks into the log, publish tables and describe them. For a large table with no primary key,
+--     one makes the extension pg_walinspect, to find the pages of its changes.
+--   A connection limit, so that no number of nodes can crowd the server.
+--
+-- EVENT TRIGGERS. They run as you, and add a few milliseconds to DDL. No trigger is put on your tables.
+--   @name@_start, _end, _drop, _owned: log changes of columns and rights, and drops, which the log lacks.
+--   @name@_new: publish a new table at once, so that its first row has an event.
+--   @name@_clash, _unlogged, _path: take a table out of capture where PostgreSQL would refuse its updates, or SET UNLOGGED.
+--   @name@_code: keep other roles' functions from being run by a read.
+--
+-- PUBLICATIONS. @name@ lists the captured tables. Spare ones take new tables side by side, and each
+--   table has one of its own for when PostgreSQL cannot send another table's row.
+--
+-- LOCKS. No step waits for one for over half a second.
+--   ACCESS EXCLUSIVE on each table for a moment, to set REPLICA IDENTITY FULL. That logs whole old rows,
+--     by which duplicates are counted. It also makes the log larger.
+--   Later, nodes take ACCESS SHARE to read a table and SHARE UPDATE EXCLUSIVE to publish it. Neither blocks a write.
