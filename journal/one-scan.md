@@ -52,6 +52,8 @@ Two things that the trace and the broker's files showed:
 
 ## Details, as built
 
+[Short snapshots](short-snapshots.md) has since changed how keyed tables and repairs are scanned.
+
 ### The classes
 
 A small table is read with others in a `BatchJob`, and a table with no usable index is read by `ScanJob` and `FoldJob`.

@@ -38,7 +38,7 @@ zero, and may still have moved and been missed. A map from keys to last images w
 spilling. Instead each change is weighted by its place in the window. A keyed image comes and goes in
 turn, so its sum is never zero and has the sign of its last change, and the existing `Tally` does the rest.
 
-A repair still shares one snapshot, as its runs hold read rows and emitted rows already summed.
+A repair still shared one snapshot, as its runs held read rows and emitted rows already summed. [Short snapshots](short-snapshots.md) ended that.
 
 A review found two faults in the first version (0b76b1c), which the simulator had missed because it has
 neither failovers nor standbys. A task could join after a failover had undone a commit that an earlier

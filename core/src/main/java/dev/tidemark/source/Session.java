@@ -77,14 +77,6 @@ public interface Session extends AutoCloseable {
   }
 
   /**
-   * Differs between sessions on either side of a failover, which may have undone commits. A source
-   * whose snapshots have no {@link Snapshot#file} need not tell.
-   */
-  default long server() {
-    return 0;
-  }
-
-  /**
    * Keeps the highest {@code Catalog#reach} that it has been given, and returns that. It outlasts
    * Kafka, and so shows a catalog that has gone back in time. Zero if the source keeps none.
    */

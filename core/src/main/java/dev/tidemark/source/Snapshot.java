@@ -48,11 +48,14 @@ public interface Snapshot extends AutoCloseable {
    */
   void readPiece(long extent, int piece, int pieces, Consumer<Slice> images);
 
+  /** Keeps an idle connection from looking dead, and throws if it is. */
+  default void keepAlive() {}
+
   /** The table's physical size, in the source's own unit; zero if it must be read as one piece. */
   long extent();
 
   /**
-   * While this stays the same, a row that is not changed stays in its piece from one snapshot to
+   * While this stays the same, a row that is not changed stays in its place from one snapshot to
    * the next. Zero if the source cannot promise that.
    */
   default long file() {
@@ -61,7 +64,7 @@ public interface Snapshot extends AutoCloseable {
 
   /**
    * Gives the rows on the pages from one number up to another, which may lie beyond the {@link
-   * #extent}. Only for a source that {@linkplain Session#tellsPages tells pages}.
+   * #extent}. Only for a snapshot that has a {@link #file}.
    */
   default void readPages(long from, long to, Consumer<Slice> images) {
     throw new UnsupportedOperationException("this source has no pages");

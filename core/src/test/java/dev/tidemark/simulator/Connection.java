@@ -12,6 +12,9 @@ final class Connection {
   /** Until then a call neither returns nor fails, though its node goes on reporting. */
   long hungUntil;
 
+  /** When its last call ended. */
+  long usedMillis;
+
   /** The relation whose snapshot it holds, and the id under which that is shared. */
   long reading;
 
@@ -29,10 +32,18 @@ final class Connection {
   }
 
   <T> T call(Supplier<T> effect) {
-    travel();
-    T result = effect.get();
-    travel();
-    return result;
+    SimulatedSnapshot open = snapshot;
+    if (open != null) {
+      open.age.check(open.isShared);
+    }
+    try {
+      travel();
+      T result = effect.get();
+      travel();
+      return result;
+    } finally {
+      usedMillis = database.world.now();
+    }
   }
 
   void check() {

@@ -2,6 +2,7 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogListener;
@@ -127,6 +128,7 @@ final class Database {
 
   long downUntil;
   int crashes;
+  private final Map<Long, Integer> crashesByScan = new HashMap<>();
 
   /** As {@code Session#noteCatalogReach}. */
   long catalogReach;
@@ -323,6 +325,23 @@ final class Database {
     List.copyOf(connections).forEach(Connection::kill);
     running.clear();
     relations.replaceAll(Relation::copy);
+  }
+
+  /**
+   * Now and then it crashes, or its tables are rewritten, at this point, which other faults seldom
+   * hit.
+   */
+  void noteStored(StoredScan scan) {
+    if (scan.byKey() && world.chance(0.02)) {
+      relations.forEach(relation -> relation.file = newId());
+    } else if (scan.byKey() && world.chance(0.01)) {
+      world.after(0, this::crash);
+    }
+    if (!scan.byKey()) {
+      world.count("scan of a keyless repair stored");
+    } else if (crashesByScan.computeIfAbsent(scan.read(), _ -> crashes) < crashes) {
+      world.count("scan resumed after a crash");
+    }
   }
 
   /** Drops the log that nobody has confirmed. The slot is void, or gone altogether. */

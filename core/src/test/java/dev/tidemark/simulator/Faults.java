@@ -217,6 +217,15 @@ final class Faults {
     world.after(5000, this::heal);
   }
 
+  /** Loses some changes with the log, and may strike once more during the repair. */
+  void loseLog() {
+    inject(Kind.KILL_ALL);
+    world.runUntil(() -> false, world.random.nextInt(500));
+    inject(Kind.LOG_EXPIRY);
+    world.runUntil(() -> false, world.random.nextInt(4000));
+    inject(world.pick(List.of(Kind.KILL_ALL, Kind.SOURCE_CRASH, Kind.KILL, Kind.PAUSE)));
+  }
+
   private void loseBinding() {
     if (broker.binding != null) {
       broker.catalogLost = true;

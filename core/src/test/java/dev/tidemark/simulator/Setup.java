@@ -20,6 +20,8 @@ record Setup(
     boolean canTruncate,
     boolean ignoresDrops) {
 
+  private static final int LARGE_ROWS = 100;
+
   static Setup draw(World world, boolean secrets) {
     int shards = 1 + world.random.nextInt(3);
     boolean debezium = world.chance(0.2);
@@ -74,7 +76,7 @@ record Setup(
         names,
         1 + world.random.nextInt(3),
         ignoresDrops ? 1 : large ? 0.6 : 0.3,
-        large ? 100 : world.pick(List.of(6, 20, 60)),
+        large ? LARGE_ROWS : world.pick(List.of(6, 20, 60)),
         manyTiny ? 3000 : large ? 60 : world.pick(List.of(60L, 200L, 1000L)),
         world.pick(List.of(600L, 1L << 20, 1L << 20, 1L << 20)),
         world.pick(List.of(40, 1 << 20)),
@@ -161,6 +163,10 @@ record Setup(
 
   boolean allowsTruncateEvents() {
     return toml.contains("truncate_events = true");
+  }
+
+  boolean hasLargeTables() {
+    return rows == LARGE_ROWS;
   }
 
   boolean hasFamilies() {

@@ -33,6 +33,14 @@ class ShortcutsTest {
     APPLY_RESENT_ENTRIES("follow/journal/Sequencer", "if (pos > cursor.pos() ||", "if (true ||"),
     ACCEPT_HOLES("follow/journal/Sequencer", "<= 0) {\n      return false;", "<= 0) {"),
     COUNT_ROWS_OF_MANY_SNAPSHOTS("merge/window/Windows", "trunk.byKey()", "false"),
+    FORGET_WHAT_A_TOUCHED_KEY_HAD_EMITTED(
+        "merge/window/KeyReconciler", "? 0 : read) - emitted", "? emitted : read) - emitted"),
+    RESUME_A_SCAN_AFTER_A_REWRITE(
+        "copy/reader/SourcePieceJob", "snapshot.file() != work.scan().file()", "false"),
+    WAIT_FOR_THE_CAP_INSIDE_A_SNAPSHOT(
+        "copy/reader/ReadJob",
+        "case CLOSE_SNAPSHOT ->",
+        "case CLOSE_SNAPSHOT -> !context.pace().isPaid() ? TaskRunner.Step.WAITING :"),
     JUMP_PAST_THE_BASE(
         "merge/merger/LaneOutput",
         "given.seqBase());\n    } else",

@@ -176,6 +176,7 @@ record SimulatedPipeline(Broker broker, Host host)
 
   @Override
   public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink) {
+    SnapshotOracle.checkReadBack(broker.world);
     Oracle.LaneId id = new Oracle.LaneId(lane.capture().name(), lane.index());
     List<Oracle.Sent> all = broker.call(host, () -> List.copyOf(broker.judge.records(id)));
     long seq = firstSeq - 1;

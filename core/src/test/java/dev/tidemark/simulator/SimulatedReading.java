@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.copy.planner.Planner;
+import dev.tidemark.copy.reader.FakePace;
 import dev.tidemark.copy.reader.Limits;
 import dev.tidemark.copy.reader.ReadingPorts;
 import dev.tidemark.copy.reader.TaskQueue;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A node's planners and readers, with a fiber for each reader. */
@@ -26,6 +28,7 @@ final class SimulatedReading {
   private final World.Bell ordered;
   private final Map<Integer, Planner> planners = new HashMap<>();
   private final Deque<TaskRunner> runners = new ArrayDeque<>();
+  private final long bytesPerSecond;
   private long orders;
 
   SimulatedReading(
@@ -38,6 +41,7 @@ final class SimulatedReading {
             source, mailbox, pipeline, runs, pipeline, new SimulatedTopics(pipeline), world.random);
     limits = new Limits(setup.chunkBytes(), 1 << 20, spills);
     taskQueue = new TaskQueue(mailbox);
+    bytesPerSecond = world.pick(List.of(0L, 0L, 0L, 200L, 2_000L));
     ordered = world.new Bell();
   }
 
@@ -80,10 +84,19 @@ final class SimulatedReading {
     }
     while (runners.size() < share) {
       TaskRunner runner =
-          new TaskRunner(ports, taskQueue, () -> limits, _ -> {}, work -> world.spawn(host, work));
+          new TaskRunner(
+              ports,
+              taskQueue,
+              () -> limits,
+              new FakePace(world::now, this::cap),
+              work -> world.spawn(host, work));
       runners.add(runner);
       world.spawn(host, () -> work(runner));
     }
+  }
+
+  private long cap() {
+    return bytesPerSecond;
   }
 
   private void work(TaskRunner runner) {

@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -189,7 +190,10 @@ final class SimulatedSession implements Session, Protection {
       }
       marks.forEach(mark -> noteStop(Mark.decode(Slice.of(mark))));
       if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Scanned scan && scan.byKey()) {
-        database.world.count("scan by key");
+        database.world.count(scan.repair() ? "scan by key for a repair" : "scan by key");
+      }
+      if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Stored(_, StoredScan scan)) {
+        database.noteStored(scan);
       }
       for (byte[] mark : marks) {
         if (Mark.decode(Slice.of(mark)) instanceof Mark.Start start) {
@@ -225,7 +229,8 @@ final class SimulatedSession implements Session, Protection {
       long number = database.newId();
       String id = number % 3 == 0 ? Snapshot.UNSHARED : "snapshot " + number;
       Map<Long, Slice> rows = new TreeMap<>(relation.visible);
-      return new SimulatedSnapshot(connection, id, database.token(), rows, relation.file);
+      return new SimulatedSnapshot(
+          connection, id, database.token(), rows, relation.file, relation.keyed);
     });
   }
 
@@ -237,6 +242,7 @@ final class SimulatedSession implements Session, Protection {
 
   @Override
   public Optional<Snapshot> join(Shape shape, String shared) {
+    SnapshotOracle.checkSharing(shape);
     return connection.call(() -> {
       for (Connection other : database.connections) {
         if (other.snapshot != null

@@ -14,10 +14,12 @@ import java.util.function.Consumer;
 
 /** A read of the simulated source. There is at most one chunk column. */
 final class SimulatedSnapshot implements Snapshot {
-  private static final long PLACES = 1 << 20;
+  private static final long PLACES = 256;
 
   final String id;
+  final SnapshotOracle age;
   boolean isShared;
+  private final boolean keyed;
 
   private final Connection connection;
   private final Token token;
@@ -26,7 +28,13 @@ final class SimulatedSnapshot implements Snapshot {
   private final long file;
 
   SimulatedSnapshot(
-      Connection connection, String id, Token token, Map<Long, Slice> rowsById, long file) {
+      Connection connection,
+      String id,
+      Token token,
+      Map<Long, Slice> rowsById,
+      long file,
+      boolean keyed) {
+    this.keyed = keyed;
     this.file = file;
     this.connection = connection;
     this.id = id;
@@ -34,10 +42,11 @@ final class SimulatedSnapshot implements Snapshot {
     this.rowsById = rowsById;
     rows = List.copyOf(rowsById.values());
     connection.snapshot = this;
+    age = new SnapshotOracle(connection);
   }
 
   SimulatedSnapshot joinOn(Connection other) {
-    return new SimulatedSnapshot(other, id + "+" + other.owner, token, rowsById, file);
+    return new SimulatedSnapshot(other, id + "+" + other.owner, token, rowsById, file, keyed);
   }
 
   @Override
@@ -109,8 +118,21 @@ final class SimulatedSnapshot implements Snapshot {
   }
 
   @Override
+  public void keepAlive() {
+    connection.call(() -> id);
+  }
+
+  @Override
   public long extent() {
-    return Math.min(rows.size(), StoredPages.EXTENT);
+    // A scan by key relies on the true end. Any other read must also find the rows beyond.
+    if (!keyed) {
+      return Math.min(rows.size(), StoredPages.EXTENT);
+    }
+    return rowsById.entrySet().stream()
+        .mapToLong(
+            row -> 1 + connection.database.pages.numberOf(row.getKey(), row.getValue(), file))
+        .max()
+        .orElse(0);
   }
 
   @Override
@@ -130,6 +152,8 @@ final class SimulatedSnapshot implements Snapshot {
 
   @Override
   public void close() {
+    age.check(isShared);
+
     connection.snapshot = null;
     connection.reading = 0;
   }

@@ -160,6 +160,21 @@ public final class Simulation {
     world.runUntil(() -> false, 3000 + world.random.nextInt(7000));
     world.stormy = false;
     faults.heal();
+    awaitLive();
+    if (setup.hasLargeTables()) {
+      // Few of these are live before the storm ends, so it seldom brings a repair by a scan.
+      faults.loseLog();
+      awaitLive();
+    }
+    try {
+      broker.oracle.healed();
+    } catch (AssertionError verdict) {
+      // As in a fiber, the cause shows that an oracle has spoken.
+      throw new AssertionError(verdict.getMessage(), verdict);
+    }
+  }
+
+  private void awaitLive() {
     long calmMicros = database.micros();
     if (!world.runUntil(() -> isLive(calmMicros), HEALING_MILLIS)) {
       throw new AssertionError(
@@ -167,12 +182,6 @@ public final class Simulation {
               .formatted(
                   database.pos,
                   broker.shards.stream().map(shard -> shard.report + " " + shard.lanes).toList()));
-    }
-    try {
-      broker.oracle.healed();
-    } catch (AssertionError verdict) {
-      // As in a fiber, the cause shows that an oracle has spoken.
-      throw new AssertionError(verdict.getMessage(), verdict);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.simulator;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,9 @@ final class World {
   /** While true, calls are sometimes slow or fail for no reason. */
   boolean stormy = true;
 
+  /** By fiber, the connection of its latest snapshot. */
+  final Map<Object, Connection> readers = new HashMap<>();
+
   double failureRate;
   double stallRate;
 
@@ -79,6 +83,11 @@ final class World {
   World(long seed) {
     this.seed = seed;
     random = new SplittableRandom(seed);
+  }
+
+  /** Stands for the fiber that is running. */
+  Object fiber() {
+    return current;
   }
 
   long now() {

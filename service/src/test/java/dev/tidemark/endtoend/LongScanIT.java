@@ -7,6 +7,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.SlowScans;
 import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
@@ -20,10 +21,13 @@ import org.junit.jupiter.api.Test;
 /** A table is scanned slowly, its shard takes many changes meanwhile, and then its merger dies. */
 class LongScanIT {
   private static final int BATCH_ROWS = 2000;
+  private static final int READERS = 2;
   private static final String FILL_HOT =
       "INSERT INTO hot SELECT generate_series(1, " + BATCH_ROWS * 9 / 20 + ")";
   private static final String SCANNING =
       "SELECT 1 FROM pg_stat_activity WHERE query ~ 'COPY.*scanned' AND application_name ~ '^tidemark'";
+
+  private SlowScans slowScans;
 
   @Test
   void theSuccessorDoesNotNeedTheJournalOfTheWholeScan() {
@@ -74,7 +78,7 @@ class LongScanIT {
     }
   }
 
-  private static Rig scanning(double megabytesPerSecond) {
+  private Rig scanning(double megabytesPerSecond) {
     Rig rig =
         Rig.on(Kind.POSTGRES)
             .nodes(3)
@@ -82,7 +86,6 @@ class LongScanIT {
             .set("shards", 1)
             .set("copy.chunk_mb", 1)
             .set("source.max_connections", 8)
-            .set("source.max_read_mb_s", megabytesPerSecond)
             .build();
     server(rig).hidePages();
     rig.checker()
@@ -97,6 +100,7 @@ class LongScanIT {
                     "ALTER TABLE scanned REPLICA IDENTITY FULL",
                     "ALTER TABLE busy REPLICA IDENTITY FULL",
                     "ANALYZE"));
+    slowScans = new SlowScans(rig, megabytesPerSecond / READERS);
     rig.startNodes();
     rig.watch().await("the scan has begun", () -> server(rig).query(SCANNING) != null);
     rig.watch().awaitCaughtUp();
@@ -135,8 +139,8 @@ class LongScanIT {
     return (System.nanoTime() - startNanos) / 1_000_000;
   }
 
-  private static void finishScan(Rig rig) {
-    rig.set("source.max_read_mb_s", 1000);
+  private void finishScan(Rig rig) {
+    slowScans.lift();
     rig.startNodes();
     rig.restartNodesInTurn();
     rig.run("status", "--wait-live", "170").succeeded();

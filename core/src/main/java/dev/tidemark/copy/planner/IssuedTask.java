@@ -45,6 +45,11 @@ final class IssuedTask {
     return status.kind() == kind;
   }
 
+  /** Whether it is a part of a scan, and so stages nothing for a merger. */
+  boolean scans() {
+    return is(TaskStatus.Kind.SCAN) || is(TaskStatus.Kind.PIECE);
+  }
+
   boolean is(Phase phase) {
     return status.phase() == phase;
   }

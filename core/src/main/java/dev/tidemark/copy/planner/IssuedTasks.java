@@ -52,7 +52,7 @@ final class IssuedTasks {
   int inFlight(long pos) {
     int count = 0;
     for (IssuedTask issued : issuedTasks.values()) {
-      count += !issued.is(Kind.SCAN) && issued.inFlight(pos) ? 1 : 0;
+      count += !issued.scans() && issued.inFlight(pos) ? 1 : 0;
     }
     return count;
   }

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.copy.task.Message;
 import dev.tidemark.copy.task.Repair;
-import dev.tidemark.copy.task.ScanLayout;
 import dev.tidemark.copy.task.ScanState;
 import dev.tidemark.copy.task.ScanState.Opened;
-import dev.tidemark.copy.task.ScanState.Piece;
 import dev.tidemark.copy.task.Task.Urgency;
 import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.copy.task.TaskStatus.Kind;
@@ -17,6 +15,9 @@ import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.ScanLayout;
+import dev.tidemark.model.mark.StoredScan;
+import dev.tidemark.model.mark.StoredScan.Piece;
 import dev.tidemark.source.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -34,8 +36,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a copy by one scan: hands its pieces to tasks that share a snapshot and, once the scan has
- * been announced in the log, its stretches to folds.
+ * Plans a copy by one scan: hands its pieces to tasks that share a snapshot, or to a {@link
+ * PiecePlan} if they need none, and, once the scan has been announced in the log, its stretches to
+ * folds.
  */
 final class ScanPlan {
   private static final long RESEND_MILLIS = 1_000;
@@ -129,6 +132,23 @@ final class ScanPlan {
   }
 
   void scan(CopyView table, @Nullable Repair repair, int readers) {
+    Optional<StoredScan> stored = table.storedScan();
+    long read = stored.map(StoredScan::read).orElse(0L);
+    issuedTasks.dropIf(issued -> issued.is(Kind.PIECE) && issued.status().read() != read);
+    if (stored.isEmpty()) {
+      share(table, repair != null, readers);
+      return;
+    }
+    reset();
+    table.showScan(100 * stored.get().pieces().size() / stored.get().layout().pieces());
+    if (sweeper.spares(read)) {
+      // Some wait in the nodes' queues, which hides the round trip.
+      new PiecePlan(issuedTasks).issue(table, stored.get(), repair, readers + readers / 2);
+    }
+  }
+
+  /** Opens a scan, and directs its tasks for as long as they share a snapshot. */
+  private void share(CopyView table, boolean repair, int readers) {
     if (issuedTasks.standing(Kind.SCAN).anyMatch(issued -> issued.status().pos() > 0)) {
       return;
     }
@@ -146,14 +166,17 @@ final class ScanPlan {
     table.showScan(scan == null ? 0 : 100 * done.size() / scan.layout().pieces());
     if (scan != null) {
       if (sweeper.spares(scan.opened().read())) {
-        direct(table, repair, scan.layout(), scan.opened(), holders, readers);
+        direct(table, scan.layout(), scan.opened(), holders, readers);
       }
     } else if (awaitedPos == 0
         && tasks().stream().allMatch(IssuedTask::raced)
         && !issuedTasks.backingOff()) {
-      ScanLayout layout =
-          ScanLayout.of(table.estimatedBytes() / chunkBytes, readers, repair != null);
-      issue(table, new Work.Scan(layout, repair, null, List.of(), List.of(), List.of(), true));
+      long chunks = table.estimatedBytes() / chunkBytes;
+      ScanLayout layout = ScanLayout.of(chunks, readers, repair);
+      if (!table.capture().shape().key().isEmpty()) {
+        layout = layout.toResume(chunks, readers);
+      }
+      issue(table, new Work.Scan(layout, null, List.of(), List.of(), List.of(), true));
     }
   }
 
@@ -164,6 +187,12 @@ final class ScanPlan {
     done.clear();
     closed.clear();
     sent.clear();
+  }
+
+  /** Ends all tasks. What a stored scan has stays with its window. */
+  void stop() {
+    reset();
+    issuedTasks.dropIf(IssuedTask::scans);
   }
 
   /** Returns how many tasks were issued, at most {@code room}. */
@@ -197,12 +226,7 @@ final class ScanPlan {
   }
 
   private void direct(
-      CopyView table,
-      @Nullable Repair repair,
-      ScanLayout layout,
-      Opened opened,
-      List<IssuedTask> holders,
-      int readers) {
+      CopyView table, ScanLayout layout, Opened opened, List<IssuedTask> holders, int readers) {
     // The sort is stable, so the anchor stays the same until it stalls or dies.
     holders.sort(Comparator.comparing(IssuedTask::raced).thenComparing(issued -> !anchors(issued)));
     List<String> shared =
@@ -211,15 +235,19 @@ final class ScanPlan {
             .limit(3)
             .map(issued -> requireNonNull(issued.status().scan()).shared())
             .toList();
-    boolean joinable = opened.byKey() || !shared.contains(Snapshot.UNSHARED);
+    boolean joinable = !shared.contains(Snapshot.UNSHARED);
     // A reader that has stalled normally gets no more pieces. But if no other reader can join its
     // snapshot, it has to read all the rest itself.
     Predicate<IssuedTask> relieved = holder -> joinable && holder.raced();
+    Predicate<IssuedTask> capped =
+        holder ->
+            requireNonNull(holder.status().scan()).capped() && !holder.equals(holders.getFirst());
     Map<IssuedTask, List<Integer>> todo = new LinkedHashMap<>();
-    TreeSet<Integer> free = new TreeSet<>(IntStream.range(0, layout.pieces()).boxed().toList());
+    TreeSet<Integer> free =
+        new TreeSet<>(IntStream.range(0, layout.sourcePieces()).boxed().toList());
     free.removeAll(done.keySet());
     for (IssuedTask holder : holders) {
-      List<Integer> pieces = new ArrayList<>(promised(holder));
+      List<Integer> pieces = new ArrayList<>(capped.test(holder) ? List.of() : promised(holder));
       pieces.removeIf(piece -> relieved.test(holder) ? !free.contains(piece) : !free.remove(piece));
       todo.put(holder, pieces);
     }
@@ -229,7 +257,7 @@ final class ScanPlan {
     for (int depth = 1; depth <= 2; depth++) {
       for (Map.Entry<IssuedTask, List<Integer>> entry : todo.entrySet()) {
         int kept = depth == 1 ? 0 : readers;
-        if (!relieved.test(entry.getKey())
+        if (!relieved.or(capped).test(entry.getKey())
             && entry.getValue().size() < depth
             && free.size() > kept) {
           entry.getValue().add(free.removeFirst());
@@ -241,17 +269,18 @@ final class ScanPlan {
       IssuedTask holder = holders.get(index);
       List<Integer> pieces = requireNonNull(todo.get(holder));
       // Two stay to the end, so that the snapshot outlives one of them.
-      if (pieces.isEmpty() && (index >= 2 || (index == 1 && holder.raced()))) {
+      boolean savesUp = capped.test(holder) && !holder.raced() && !free.isEmpty();
+      if (pieces.isEmpty() && !savesUp && (index >= 2 || (index == 1 && holder.raced()))) {
         issuedTasks.drop(holder);
       } else {
-        amend(holder, new Work.Scan(layout, repair, opened, List.of(), pieces, staged, index == 0));
+        amend(holder, new Work.Scan(layout, opened, List.of(), pieces, staged, index == 0));
       }
     }
     long working = holders.stream().filter(issued -> !issued.raced()).count();
     long room = joinable && !shared.isEmpty() ? readers - holders.size() : 0;
     long wanted = Math.min(room, Math.max(free.size(), 1 - working));
     for (long count = joining.size(); count < wanted && !issuedTasks.backingOff(); count++) {
-      issue(table, new Work.Scan(layout, repair, opened, shared, List.of(), List.of(), false));
+      issue(table, new Work.Scan(layout, opened, shared, List.of(), List.of(), false));
     }
     if (wanted <= 0) {
       joining.stream().filter(issued -> issued.is(Phase.QUEUED)).forEach(issuedTasks::drop);

@@ -197,23 +197,28 @@ final class TablePlan {
         && ((unordered
                 && table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes
                 && !ranges.hasHugeRows(table))
-            || !table.scans().isEmpty())
+            || hasKeptScan())
         && table.uncovered().stream().allMatch(chunk -> chunk.range().equals(Range.ALL));
   }
 
   /** Whether there may be a scan of this table. */
   boolean scanning() {
     return dispatcher.nowMillis() < readyMillis
-        || !table.scans().isEmpty()
-        || issuedTasks.all().anyMatch(issued -> issued.is(Kind.SCAN));
+        || hasKeptScan()
+        || issuedTasks.all().anyMatch(IssuedTask::scans);
   }
 
   boolean hasScanTasks() {
-    return !scans.tasks().isEmpty();
+    return issuedTasks.all().anyMatch(issued -> issued.scans() && !issued.status().phase().ended());
   }
 
   void giveUpScan() {
-    scans.reset();
+    scans.stop();
+  }
+
+  /** Whether the merger has a scan, whole or in part, that needs no reader to keep it alive. */
+  private boolean hasKeptScan() {
+    return !table.scans().isEmpty() || table.storedScan().isPresent();
   }
 
   /**
@@ -233,7 +238,7 @@ final class TablePlan {
     }
     boolean byScan = needsScan();
     if (byScan && !table.scans().isEmpty()) {
-      scans.reset();
+      scans.stop();
       int folds = ranges.hasHugeRows(table) ? Math.min(allowed, idle() ? 1 : 0) : allowed;
       return folds > 0 ? scans.fold(table, table.scans().getFirst(), table.uncovered(), folds) : 0;
     }
@@ -250,7 +255,7 @@ final class TablePlan {
           table, repair.orElse(null), ranges.hasHugeRows(table) ? 1 : dispatcher.readerCount());
       return 0;
     }
-    scans.reset();
+    scans.stop();
     Urgency kind = fitsBatch(repair) ? Urgency.BATCH : urgency;
     return ranges.issue(table, table.uncovered(), repair.orElse(null), kind, allowed);
   }
@@ -284,7 +289,7 @@ final class TablePlan {
     return switch (issued.status().kind()) {
       case SURVEY -> table.regions().isPresent();
       case GIVE_UP -> !table.windows().containsKey(issued.status().read());
-      case SCAN -> false;
+      case SCAN, PIECE -> false;
       case READ, FOLD -> {
         ValueAxis axis = new ValueAxis(table.capture());
         yield table.uncovered().stream()
@@ -306,6 +311,8 @@ final class TablePlan {
     issuedTasks.all().forEach(issued -> orphans.remove(issued.status().read()));
     if (!table.scans().isEmpty() && needsScan()) {
       orphans.remove(table.scans().getFirst().read());
+    } else if (needsScan()) {
+      table.storedScan().ifPresent(scan -> orphans.remove(scan.read()));
     }
     orphanedMillis.keySet().retainAll(orphans);
     long now = dispatcher.nowMillis();

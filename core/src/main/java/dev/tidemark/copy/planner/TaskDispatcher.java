@@ -151,7 +151,7 @@ final class TaskDispatcher {
 
   /** A chunk that is made on its merger's node need not be fetched, and its task needs no mail. */
   private boolean isBestDoneHere(CopyView table, Work work) {
-    return !(work instanceof Work.Scan)
+    return !(work instanceof Work.Scan || work instanceof Work.Piece)
         && table.capture().placement().lanes() == 1
         && nowMillis >= busyHereUntilMillis
         && hasReaders(mailbox.self())

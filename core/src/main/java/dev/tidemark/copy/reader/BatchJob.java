@@ -8,6 +8,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.source.RowSink;
+import dev.tidemark.source.Snapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,7 +67,7 @@ final class BatchJob implements Job {
     this.context = context;
     all = Stream.concat(Stream.of(context.localTask()), others.stream()).toList();
     for (LocalTask task : all) {
-      tables.add(new SmallRead(context.forTask(task, this::pace)));
+      tables.add(new SmallRead(context.forTask(task)));
     }
   }
 
@@ -82,9 +83,14 @@ final class BatchJob implements Job {
         yield next(Stage.READ);
       }
       case READ -> unread.isEmpty() ? next(Stage.STAGE) : read();
-      case STAGE -> stage();
+      case STAGE -> context.pace().isPaid() ? stage() : awaitPace();
       case OFFER -> offer();
     };
+  }
+
+  @Override
+  public @Nullable Snapshot snapshot() {
+    return alone == null ? null : alone.snapshot();
   }
 
   @Override
@@ -245,10 +251,9 @@ final class BatchJob implements Job {
   }
 
   /** All the tables wait for the rate cap together, and none may be raced for that. */
-  private void pace(long bytes) {
-    all.forEach(task -> task.paced(true));
-    context.pace().accept(bytes);
-    all.forEach(task -> task.paced(false));
+  private TaskRunner.Step awaitPace() {
+    beat();
+    return TaskRunner.Step.WAITING;
   }
 
   private TaskRunner.Step next(Stage following) {

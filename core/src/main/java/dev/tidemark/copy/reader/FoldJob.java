@@ -4,6 +4,7 @@ import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
+import dev.tidemark.model.row.PairedCount;
 import dev.tidemark.model.row.RowMultiset;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,9 @@ final class FoldJob implements Job {
     Mark.Scanned scan = work.scan();
     if (runsRead < scan.runs().size()) {
       // If a run is gone, closing the window makes the planner scan again for what is left.
-      return add(scan.runs().get(runsRead++))
+      // A repair's first half of runs are the source's.
+      boolean paired = scan.byKey() && scan.repair() && runsRead < scan.runs().size() / 2;
+      return add(scan.runs().get(runsRead++), paired)
           ? TaskRunner.Step.BUSY
           : context.finish(new Mark.GiveUp(context.placement(), scan.read()));
     }
@@ -47,7 +50,7 @@ final class FoldJob implements Job {
     multiset.close();
   }
 
-  private boolean add(RunAddress run) {
+  private boolean add(RunAddress run, boolean paired) {
     RunStore runs = context.ports().runs();
     Optional<byte[]> index = runs.getIndex(run);
     if (index.isEmpty()) {
@@ -58,7 +61,9 @@ final class FoldJob implements Job {
       if (block.isEmpty()) {
         return false;
       }
-      RunFormat.readRows(block.get(), multiset::add);
+      RunFormat.readRows(
+          block.get(),
+          (image, count) -> multiset.add(image, paired ? PairedCount.ofRead(count) : count));
     }
     return true;
   }

@@ -2,8 +2,10 @@ package dev.tidemark.copy.reader;
 
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.source.Snapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A task under way. */
 interface Job extends AutoCloseable {
@@ -20,6 +22,11 @@ interface Job extends AutoCloseable {
     return false;
   }
 
+  /** The one that it has open between two steps, when nothing else may use the session. */
+  default @Nullable Snapshot snapshot() {
+    return null;
+  }
+
   @Override
   default void close() {}
 
@@ -34,6 +41,11 @@ interface Job extends AutoCloseable {
         yield others.isEmpty() ? new ReadJob(context, read) : new BatchJob(context, others);
       }
       case Work.Scan _ -> new ScanJob(context);
+      case Work.Piece piece ->
+          piece.scan().layout().isOfOutput(piece.number())
+              ? new OutputPieceJob(context, piece)
+              : new SourcePieceJob(context, piece);
+      case Work.Announce(_, Mark mark) -> _ -> context.finish(mark);
       case Work.Fold fold -> new FoldJob(context, fold);
       case Work.Survey(int parts) -> _ -> survey(context, parts);
       case Work.GiveUp(long read) ->
@@ -47,7 +59,7 @@ interface Job extends AutoCloseable {
       bounds =
           context.capture().byPage()
               ? PageRanges.regions(snapshot, parts)
-              : alongIndex(snapshot, context.capture().chunkColumns(), parts);
+              : alongIndex(snapshot, context.capture(), parts);
     }
     return context.finish(new Mark.Regions(context.placement(), context.generation(), bounds));
   }
@@ -55,17 +67,19 @@ interface Job extends AutoCloseable {
   /**
    * A sample loses a bound for each part that lies inside a tie. Where ties hold a quarter of the
    * table, the index cannot spread the work, and no regions at all tell the planner to scan. So
-   * they do if the index does not follow the order in which the rows are stored, or if the bounds
-   * are too long to keep in a mark and in every checkpoint.
+   * they do if the bounds are too long to keep in a mark and in every checkpoint, or if the index
+   * does not follow the order in which the rows are stored. A keyless table bears that last cost,
+   * as its scan would hold one snapshot throughout.
    */
-  private static List<List<String>> alongIndex(
-      Snapshot snapshot, List<Integer> columns, int parts) {
+  private static List<List<String>> alongIndex(Snapshot snapshot, Capture capture, int parts) {
+    List<Integer> columns = capture.chunkColumns();
     List<List<String>> bounds = snapshot.sample(columns, parts);
     boolean scan =
         4 * bounds.size() < 3 * parts
             || bounds.stream().flatMap(List::stream).mapToLong(String::length).sum()
                 > MAX_BOUNDS_CHARS
-            || snapshot.isScattered(columns, bounds.get(bounds.size() / 2));
+            || (!capture.shape().key().isEmpty()
+                && snapshot.isScattered(columns, bounds.get(bounds.size() / 2)));
     return scan ? List.of() : bounds;
   }
 }

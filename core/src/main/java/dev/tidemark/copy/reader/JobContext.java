@@ -3,15 +3,20 @@ package dev.tidemark.copy.reader;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.RunAddress;
+import dev.tidemark.model.mark.StoredScan;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
+import dev.tidemark.source.Snapshot;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a job works with. Its session stays the same from first step to last.
@@ -24,7 +29,7 @@ record JobContext(
     Limits limits,
     Session session,
     LocalTask localTask,
-    LongConsumer pace,
+    Pace pace,
     Executor aside,
     BooleanSupplier retiring) {
 
@@ -61,10 +66,27 @@ record JobContext(
     return session.mark(List.of(mark.encode()));
   }
 
+  /** Keeps a proxy from closing a connection that is not in use. */
+  void keepAlive(@Nullable Snapshot open) {
+    if (open == null) {
+      var _ = session.token();
+    } else {
+      open.keepAlive();
+    }
+  }
+
   /** Writes the task's last mark. */
   TaskRunner.Step finish(Mark mark) {
     localTask.marked(mark(mark));
     return TaskRunner.Step.IDLE;
+  }
+
+  /** Stores the piece that this task has read, and says so in its last mark. */
+  TaskRunner.Step finish(Work.Piece work, RowMultiset rows, @Nullable Digest emitted) {
+    int stretches = work.scan().layout().stretches();
+    RunAddress run = new RunWriter(this, work.number(), null).write(rows.sorted(), stretches);
+    StoredScan.Piece piece = new StoredScan.Piece(work.number(), run, emitted);
+    return finish(new Mark.Stored(placement(), work.scan().withOnly(List.of(piece))));
   }
 
   /** Writes a low mark, and returns the id of the read. */
@@ -86,8 +108,8 @@ record JobContext(
   }
 
   /** For another task that shares this one's session. */
-  JobContext forTask(LocalTask other, LongConsumer otherPace) {
-    return new JobContext(ports, taskQueue, limits, session, other, otherPace, aside, retiring);
+  JobContext forTask(LocalTask other) {
+    return new JobContext(ports, taskQueue, limits, session, other, pace, aside, retiring);
   }
 
   /** Tells the planner now, as it has more to hand out once it knows. */

@@ -1,6 +1,7 @@
 package dev.tidemark.copy.reader;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.PairedCount;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
@@ -39,7 +40,8 @@ final class LaneSegments {
   private void add(RowCursor row, long place) {
     Slice image = row.image();
     builders[hasher.lane(image, row.hash(), builders.length)].add(place, image, row.count());
-    bytes += (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * (counts ? 1 : Math.abs(row.count()));
+    long records = counts ? 1 : Math.max(1, Math.abs(PairedCount.net(row.count())));
+    bytes += (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * records;
   }
 
   /** About what the rows so far will take as output. */

@@ -22,7 +22,7 @@ final class LocalTask {
   private long rows;
   private long bytes;
   private @Nullable ScanState scan;
-  private boolean paced;
+
   private boolean aside;
   private boolean cancelled;
   private boolean aborted;
@@ -45,8 +45,7 @@ final class LocalTask {
   }
 
   synchronized TaskStatus status() {
-    // Time spent under the rate cap must not make the planner race this task.
-    beats += paced ? 1 : 0;
+
     return new TaskStatus(
         queued.id(),
         queued.table(),
@@ -55,6 +54,7 @@ final class LocalTask {
         phase,
         read,
         chunk,
+        queued.piece(),
         beats,
         pos,
         rows,
@@ -142,9 +142,5 @@ final class LocalTask {
 
   synchronized void beat() {
     beats++;
-  }
-
-  synchronized void paced(boolean now) {
-    paced = now;
   }
 }

@@ -38,6 +38,7 @@ final class OutputSubtractor {
   private long bytesSinceBeat;
   private OptionalLong retryMillis = OptionalLong.empty();
   private boolean missing;
+  private Runnable onBeat = () -> {};
 
   /** See {@link Repair#abandoned}. */
   OutputSubtractor(
@@ -58,6 +59,11 @@ final class OutputSubtractor {
     this.context = context;
     this.multiset = multiset;
     left = new ArrayDeque<>(records);
+  }
+
+  /** Has this run for about each MiB, on the thread that steps. */
+  void onBeat(Runnable action) {
+    onBeat = action;
   }
 
   /** Returns {@code IDLE} once there is no more to find. */
@@ -160,6 +166,7 @@ final class OutputSubtractor {
       bytesSinceBeat = 0;
       context.localTask().checkCancelled();
       context.localTask().beat();
+      onBeat.run();
     }
   }
 

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -27,18 +26,32 @@ public final class ReadCaps {
     serverPerReader = assignment.serverBytesPerSecond();
   }
 
-  /** Ends every sleep. */
+  /** Ends every wait. */
   public void lift() {
     allPerReader = 0;
     serverPerReader = Map.of();
   }
 
-  /** For one thread, which tells it of the bytes that it has just read from {@code server}. */
-  LongConsumer newReader(Supplier<String> server) {
-    Map<String, LongConsumer> paces = new HashMap<>();
-    return all.newReader()
-        .andThen(bytes ->
-            paces.computeIfAbsent(server.get(), name -> of(name).newReader()).accept(bytes));
+  /** For a reader whose latest read was from {@code server}. */
+  Pace newPace(Supplier<String> server) {
+    Pace ofAll = all.newPace();
+    Map<String, Pace> ofServers = new HashMap<>();
+    Supplier<Pace> ofServer =
+        () -> ofServers.computeIfAbsent(server.get(), name -> of(name).newPace());
+    return new Pace() {
+      @Override
+      public void spend(long bytes) {
+        ofAll.spend(bytes);
+        ofServer.get().spend(bytes);
+      }
+
+      @Override
+      public boolean affords(long bytes) {
+        // Both are asked, as asking is what pays.
+        boolean byServer = ofServer.get().affords(bytes);
+        return ofAll.affords(bytes) && byServer;
+      }
+    };
   }
 
   public ReadRate rate() {

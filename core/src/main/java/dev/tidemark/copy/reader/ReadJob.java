@@ -30,6 +30,7 @@ final class ReadJob implements Job {
     OPEN_WINDOW,
     TAKE_SNAPSHOT,
     READ,
+    CLOSE_SNAPSHOT,
     PACK,
     ASIDE,
     OFFER
@@ -44,7 +45,10 @@ final class ReadJob implements Job {
   private Range range;
   private long read;
   private @Nullable Snapshot snapshot;
+  private long snapshotMillis;
   private long readMillis;
+  private double share;
+
   private @Nullable Token token;
   private @Nullable CompletableFuture<ChunkStager> packing;
   private @Nullable ChunkStager chunkStager;
@@ -77,11 +81,12 @@ final class ReadJob implements Job {
         yield next(Stage.TAKE_SNAPSHOT);
       }
       case TAKE_SNAPSHOT -> {
-        readMillis = nowMillis;
+        snapshotMillis = nowMillis;
         yield repair != null && repair.retracting() ? readNothing() : takeSnapshot();
       }
-      case READ -> read(requireNonNull(snapshot));
-      case PACK -> pack(nowMillis);
+      case READ -> read(requireNonNull(snapshot), nowMillis);
+      case CLOSE_SNAPSHOT -> endRead(nowMillis);
+      case PACK -> context.pace().isPaid() ? pack(nowMillis) : TaskRunner.Step.WAITING;
       case ASIDE -> rejoin(requireNonNull(packing));
       case OFFER -> requireNonNull(chunkStager).step(nowMillis);
     };
@@ -95,6 +100,11 @@ final class ReadJob implements Job {
   @Override
   public boolean isAside() {
     return stage == Stage.ASIDE;
+  }
+
+  @Override
+  public @Nullable Snapshot snapshot() {
+    return snapshot;
   }
 
   @Override
@@ -124,8 +134,9 @@ final class ReadJob implements Job {
       return context.finish(new Mark.Rewritten(context.placement(), context.generation()));
     }
     if (!work.whole()) {
-      long rows =
-          Math.max(1, context.chunkLimits().chunkBytes() / (work.rowBytes() + ROW_OVERHEAD_BYTES));
+      share = context.taskQueue().readSizes().share(context.capture().name());
+      long bytes = (long) (share * context.chunkLimits().chunkBytes());
+      long rows = Math.max(1, bytes / (work.rowBytes() + ROW_OVERHEAD_BYTES));
       Optional<List<String>> bound =
           byPage
               ? PageRanges.boundAfter(snapshot, range, rows)
@@ -145,7 +156,8 @@ final class ReadJob implements Job {
     return next(Stage.PACK);
   }
 
-  private TaskRunner.Step read(Snapshot open) {
+  private TaskRunner.Step read(Snapshot open, long nowMillis) {
+    readMillis = nowMillis;
     token = open.token();
     try (RowCollector rowCollector = new RowCollector(context, multiset)) {
       if (context.capture().byPage()) {
@@ -153,7 +165,15 @@ final class ReadJob implements Job {
       } else {
         open.read(context.capture().chunkColumns(), range, rowCollector);
       }
-      closeSnapshot();
+    }
+    return next(Stage.CLOSE_SNAPSHOT);
+  }
+
+  /** Opening and closing a snapshot may wait for a standby, which says nothing of the rows. */
+  private TaskRunner.Step endRead(long nowMillis) {
+    closeSnapshot();
+    if (!work.whole()) {
+      context.taskQueue().readSizes().took(context.capture().name(), share, nowMillis - readMillis);
     }
     return next(Stage.PACK);
   }
@@ -161,7 +181,7 @@ final class ReadJob implements Job {
   /** Sorting and staging take as long as the read did, and need no connection. */
   private TaskRunner.Step pack(long nowMillis) {
     if (work.whole()
-        || nowMillis - readMillis > BRIEF_MILLIS
+        || nowMillis - snapshotMillis > BRIEF_MILLIS
         || !context.chunkLimits().hasRoomBeside(multiset)) {
       chunkStager = offer();
       return next(Stage.OFFER);

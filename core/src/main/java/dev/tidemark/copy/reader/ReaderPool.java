@@ -148,7 +148,7 @@ public final class ReaderPool implements AutoCloseable {
               ports,
               taskQueue,
               () -> limits.sharedBy(readerCount),
-              caps.newReader(this::readsFrom),
+              caps.newPace(this::readsFrom),
               this::runAside);
     }
 

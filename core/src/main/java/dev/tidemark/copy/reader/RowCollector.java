@@ -8,7 +8,8 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.RowSink;
 
 /**
- * Adds a source's rows to a multiset, while it keeps to the rate cap and watches for cancelling.
+ * Adds a source's rows to a multiset, while it counts them for the rate cap and watches for
+ * cancelling.
  */
 final class RowCollector implements RowSink, AutoCloseable {
   private static final int BATCH_BYTES = 64 << 10;
@@ -20,6 +21,7 @@ final class RowCollector implements RowSink, AutoCloseable {
   private long bytes;
   private long bytesSinceBeat;
   private long aheadBytes;
+  private long accountedBytes;
 
   RowCollector(JobContext context, RowMultiset multiset) {
     this.context = context;
@@ -54,6 +56,10 @@ final class RowCollector implements RowSink, AutoCloseable {
     account();
   }
 
+  long bytesRead() {
+    return accountedBytes + bytes;
+  }
+
   private void count(long more) {
     bytes += more;
     if (bytes >= BATCH_BYTES) {
@@ -76,7 +82,8 @@ final class RowCollector implements RowSink, AutoCloseable {
     context.localTask().count(rows, bytes);
     context.taskQueue().count(rows, bytes);
     beatIfDue(bytes);
-    context.pace().accept(bytes);
+    context.pace().spend(bytes);
+    accountedBytes += bytes;
     rows = 0;
     bytes = 0;
   }

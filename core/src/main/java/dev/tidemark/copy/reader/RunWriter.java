@@ -2,18 +2,21 @@ package dev.tidemark.copy.reader;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.copy.task.ScanLayout;
 import dev.tidemark.model.mark.RunAddress;
+import dev.tidemark.model.mark.ScanLayout;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.source.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Stages one piece of a scan, in blocks that each lie within one stretch of the hash axis. */
 final class RunWriter {
   private final JobContext context;
   private final int piece;
+  private final @Nullable Snapshot open;
   private final long blockBytes;
 
   private final ByteWriter index = new ByteWriter(256);
@@ -22,7 +25,9 @@ final class RunWriter {
   private ByteWriter block = new ByteWriter(4096);
   private long batchBytes;
 
-  RunWriter(JobContext context, int piece) {
+  /** {@code open} is the snapshot that the reader holds meanwhile. */
+  RunWriter(JobContext context, int piece, @Nullable Snapshot open) {
+    this.open = open;
     this.context = context;
     this.piece = piece;
     blockBytes = context.limits().chunkBytes() / 2;
@@ -53,6 +58,7 @@ final class RunWriter {
     }
     if (batchBytes >= context.limits().chunkBytes()) {
       sendBatch();
+      context.keepAlive(open);
     }
   }
 

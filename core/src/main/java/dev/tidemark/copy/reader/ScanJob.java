@@ -2,44 +2,49 @@ package dev.tidemark.copy.reader;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.copy.task.Repair;
 import dev.tidemark.copy.task.ScanState;
 import dev.tidemark.copy.task.ScanState.Opened;
-import dev.tidemark.copy.task.ScanState.Piece;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
+import dev.tidemark.model.mark.ScanLayout;
+import dev.tidemark.model.mark.StoredScan;
+import dev.tidemark.model.mark.StoredScan.Piece;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowMultiset;
+import dev.tidemark.source.Snapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One reader's part in a scan. It stays from piece to piece, with the snapshot if that is shared,
- * so the scan survives as long as any of its tasks does, and a single task can finish it alone.
+ * Opens a scan. That is all for a keyed table, whose pieces need no common snapshot.
+ *
+ * <p>Counts of keyless rows are right only if all pieces see the same commits. So for any other
+ * table this is one reader's part in a shared snapshot. It stays from piece to piece, so the scan
+ * survives as long as any of its tasks does, and a single task can finish it alone.
+ *
+ * <p>Waiting would keep that snapshot open for longer. So the anchor reads at full speed, and the
+ * others help only as far as the caps on reading have room.
  */
 final class ScanJob implements Job {
   private static final int NONE = -1;
 
   private final JobContext context;
-  private final ScanSource source;
   private final Map<Integer, Piece> done = new TreeMap<>();
   private long read;
   private long lowPos;
+  private @Nullable Snapshot snapshot;
   private @Nullable Opened opened;
-
   private Work.@Nullable Scan answered;
   private int reading = NONE;
-  private RowMultiset multiset;
-  private @Nullable OutputSubtractor subtractor;
+  private boolean capped;
 
   ScanJob(JobContext context) {
     this.context = context;
-    source = new ScanSource(context);
-    multiset = context.limits().newTally(context.capture());
   }
 
   @Override
@@ -54,92 +59,100 @@ final class ScanJob implements Job {
       return TaskRunner.Step.IDLE;
     }
     if (reading != NONE) {
-      return readPiece(work, nowMillis);
+      return readPiece(work, opened);
     }
     work.done().forEach(piece -> done.putIfAbsent(piece.number(), piece));
-    if (work.anchor() && done.size() == work.layout().pieces()) {
-      return announce(work);
+    int pieces = work.layout().sourcePieces();
+    if (work.anchor() && done.size() == pieces) {
+      return announce(work, opened);
     }
     if (!work.anchor()
         && (context.retiring().getAsBoolean() || context.taskQueue().hasUrgentWork())) {
       return TaskRunner.Step.IDLE;
     }
-    reading =
-        work.todo().stream().filter(piece -> !done.containsKey(piece)).findFirst().orElse(NONE);
-    if (reading != NONE || !work.equals(answered)) {
+    boolean wasCapped = capped;
+    capped = !work.anchor() && !context.pace().affords(context.leftBytes() / pieces);
+    List<Integer> todo = capped ? List.of() : work.todo();
+    reading = todo.stream().filter(piece -> !done.containsKey(piece)).findFirst().orElse(NONE);
+    if (reading != NONE || capped != wasCapped || !work.equals(answered)) {
       publish(work);
     }
     return reading == NONE ? TaskRunner.Step.WAITING : TaskRunner.Step.BUSY;
   }
 
   @Override
+  public @Nullable Snapshot snapshot() {
+    return snapshot;
+  }
+
+  @Override
   public void close() {
-    multiset.close();
-    source.close();
+    Snapshot open = snapshot;
+    snapshot = null;
+    if (open != null) {
+      open.close();
+    }
   }
 
   private TaskRunner.Step begin(Work.Scan work) {
     Opened toJoin = work.opened();
     if (toJoin != null) {
-      if (!source.join(toJoin, work.shared())) {
-        // A task that finishes without a scan tells the planner that those snapshots are gone.
-        return TaskRunner.Step.IDLE;
-      }
-      opened = toJoin;
-    } else if (read == 0) {
+      return join(work, toJoin);
+    }
+    if (read == 0) {
       read = context.newRead();
       lowPos =
           context.mark(new Mark.Low(context.placement(), context.generation(), read, Range.ALL));
       return TaskRunner.Step.BUSY;
-    } else {
-      opened = source.open(read, lowPos, work.repair() != null);
     }
+    // Every later snapshot sees what the primary shows now. A standby's token may be ahead of it.
+    Token first = context.capture().shape().key().isEmpty() ? null : context.session().token();
+    Snapshot open = context.session().snapshot(context.capture().shape());
+    snapshot = open;
+    long extent = open.extent();
+    long file = first == null ? 0 : open.file();
+    if (first == null || file == 0) {
+      return share(work, new Opened(read, lowPos, open.token(), extent));
+    }
+    close();
+    StoredScan scan = new StoredScan(read, first, extent, file, work.layout(), List.of());
+    return context.finish(new Mark.Stored(context.placement(), scan));
+  }
 
+  /** A task that finishes without a scan tells the planner that those snapshots are gone. */
+  private TaskRunner.Step join(Work.Scan work, Opened scan) {
+    snapshot =
+        work.shared().stream()
+            .flatMap(id -> context.session().join(context.capture().shape(), id).stream())
+            .limit(1)
+            .findFirst()
+            .orElse(null);
+    // A source that has restarted may use the same id for another snapshot.
+    return snapshot != null && snapshot.token().equals(scan.token())
+        ? share(work, scan)
+        : TaskRunner.Step.IDLE;
+  }
+
+  private TaskRunner.Step share(Work.Scan work, Opened scan) {
+    opened = scan;
     publish(work);
     context.report();
     return TaskRunner.Step.BUSY;
   }
 
-  private TaskRunner.Step readPiece(Work.Scan work, long nowMillis) {
-    int parts = work.layout().sourcePieces();
-    Digest emitted = Digest.EMPTY;
-    if (reading < parts) {
-      try (RowCollector rowCollector = new RowCollector(context, multiset)) {
-        source.read(requireNonNull(opened), reading, parts, rowCollector);
+  private TaskRunner.Step readPiece(Work.Scan work, Opened scan) {
+    ScanLayout layout = work.layout();
+    try (RowMultiset rows = context.limits().newTally(context.capture())) {
+      try (RowCollector rowCollector = new RowCollector(context, rows)) {
+        requireNonNull(snapshot)
+            .readPiece(scan.extent(), reading, layout.sourcePieces(), rowCollector);
       }
-    } else {
-      if (subtractor == null) {
-        subtractor =
-            new OutputSubtractor(
-                context,
-                multiset,
-                share(requireNonNull(work.repair()).lanes(), reading - parts, parts),
-                false,
-                null);
-      }
-      TaskRunner.Step step = subtractor.step(nowMillis);
-      if (step != TaskRunner.Step.IDLE) {
-        return step;
-      }
-      emitted = subtractor.digest();
-      subtractor = null;
+      RunAddress run =
+          new RunWriter(context, reading, snapshot).write(rows.sorted(), layout.stretches());
+      done.put(reading, new Piece(reading, run, Digest.EMPTY));
     }
-    RunAddress run =
-        new RunWriter(context, reading).write(multiset.sorted(), work.layout().stretches());
-    done.put(reading, new Piece(reading, run, emitted));
-    multiset.close();
-    multiset = context.limits().newTally(context.capture());
     reading = NONE;
-    publish(work);
-    context.report();
-    return TaskRunner.Step.BUSY;
-  }
-
-  /** A compacted lane cannot be cut up, as a key's row is known only from all its records. */
-  private List<Repair.Records> share(List<Repair.Records> lanes, int part, int parts) {
-    return context.capture().isCompacted()
-        ? lanes.stream().filter(lane -> lane.lane() % parts == part).toList()
-        : lanes.stream().map(lane -> lane.part(part, parts)).toList();
+    return share(work, scan);
   }
 
   private void publish(Work.Scan work) {
@@ -152,38 +165,21 @@ final class ScanJob implements Job {
             new ScanState(
                 work.layout(),
                 requireNonNull(opened),
-                source.share(),
+                requireNonNull(snapshot).share(),
                 reading,
+                capped,
                 List.copyOf(news.values())));
   }
 
-  private TaskRunner.Step announce(Work.Scan work) {
+  /** A repair has yet to read its earlier output, which needs no snapshot. */
+  private TaskRunner.Step announce(Work.Scan work, Opened scan) {
     close();
-    Repair repair = work.repair();
-    if (repair != null && !addsUpTo(repair.digest())) {
-      return context.finish(new Mark.OutputLost(context.placement(), context.generation()));
-    }
-    Opened scan = requireNonNull(opened);
+    List<Piece> pieces = List.copyOf(done.values());
+    StoredScan stored =
+        new StoredScan(scan.read(), scan.token(), scan.extent(), 0, work.layout(), pieces);
     return context.finish(
-        new Mark.Scanned(
-            context.placement(),
-            context.generation(),
-            scan.read(),
-            scan.token(),
-            work.layout().stretches(),
-            done.values().stream().map(Piece::run).toList(),
-            repair != null,
-            scan.byKey()));
-  }
-
-  private boolean addsUpTo(Digest expected) {
-    Digest sum = Digest.EMPTY;
-    for (Piece piece : done.values()) {
-      if (piece.emitted() == null) {
-        return false;
-      }
-      sum = sum.plus(piece.emitted());
-    }
-    return expected.hasSumOf(sum);
+        work.layout().repair()
+            ? new Mark.Stored(context.placement(), stored)
+            : stored.finished(context.placement(), context.generation()));
   }
 }

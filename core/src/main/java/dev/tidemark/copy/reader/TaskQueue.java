@@ -41,6 +41,7 @@ public final class TaskQueue {
   private final LongAdder rowsRead = new LongAdder();
   private final LongAdder bytesRead = new LongAdder();
   private final FailingReads failingReads = new FailingReads();
+  private final ReadSizes readSizes = new ReadSizes();
   private int turn;
   private long sequence;
   private long reportedMillis;
@@ -94,6 +95,10 @@ public final class TaskQueue {
 
   public long bytesRead() {
     return bytesRead.sum();
+  }
+
+  ReadSizes readSizes() {
+    return readSizes;
   }
 
   FailingReads failingReads() {

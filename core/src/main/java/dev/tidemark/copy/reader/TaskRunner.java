@@ -1,5 +1,7 @@
 package dev.tidemark.copy.reader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.copy.task.Task;
 import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.failure.Retryable;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ public final class TaskRunner implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
 
   private static final long IDLE_SESSION_MILLIS = 2_000;
+  private static final long KEEP_ALIVE_MILLIS = 1_000;
   private static final long MAX_REST_MILLIS = 5_000;
 
   /** What a step came to. */
@@ -50,6 +52,7 @@ public final class TaskRunner implements AutoCloseable {
   private static final class Errand {
     final LocalTask localTask;
     volatile @Nullable Job job;
+    @Nullable JobContext context;
 
     Errand(LocalTask localTask) {
       this.localTask = localTask;
@@ -63,7 +66,7 @@ public final class TaskRunner implements AutoCloseable {
   private final ReadingPorts ports;
   private final TaskQueue taskQueue;
   private final Supplier<Limits> limits;
-  private final LongConsumer pace;
+  private final Pace pace;
   private final Executor aside;
 
   /** Oldest first. If there are two, the first has its rows already. */
@@ -73,17 +76,13 @@ public final class TaskRunner implements AutoCloseable {
   private volatile boolean retiring;
   private long busyMillis;
   private long restMillis;
+  private long aliveMillis;
 
   /**
-   * {@code pace} is told of the bytes read, and may block. {@code aside} stages chunks, and closes
-   * the connections of cancelled tasks, which may block too.
+   * {@code aside} stages chunks, and closes the connections of cancelled tasks, which may block.
    */
   public TaskRunner(
-      ReadingPorts ports,
-      TaskQueue taskQueue,
-      Supplier<Limits> limits,
-      LongConsumer pace,
-      Executor aside) {
+      ReadingPorts ports, TaskQueue taskQueue, Supplier<Limits> limits, Pace pace, Executor aside) {
     this.ports = ports;
     this.taskQueue = taskQueue;
     this.limits = limits;
@@ -93,14 +92,17 @@ public final class TaskRunner implements AutoCloseable {
 
   /** Does a task's next stage, so that a simulator can put other events between any two. */
   public Step step(long nowMillis) {
-    if (errands.stream().allMatch(Errand::isAside) && errands.size() < 2 && take(nowMillis)) {
+    boolean isFree = errands.stream().allMatch(Errand::isAside) && errands.size() < 2;
+    boolean owes = isFree && !retiring && !pace.isPaid();
+    if (isFree && !owes && take(nowMillis)) {
+      aliveMillis = nowMillis;
       return Step.BUSY;
     }
     if (errands.isEmpty()) {
       if (nowMillis - busyMillis > IDLE_SESSION_MILLIS) {
         disconnect();
       }
-      return Step.IDLE;
+      return owes ? Step.WAITING : Step.IDLE;
     }
     busyMillis = nowMillis;
     Errand errand = errands.getLast();
@@ -114,6 +116,7 @@ public final class TaskRunner implements AutoCloseable {
       errand.localTask.beat();
       errand.localTask.setAside(errand.isAside());
       if (step != Step.IDLE) {
+        keepAlive(errand, nowMillis);
         return step;
       }
       restMillis = 0;
@@ -190,26 +193,26 @@ public final class TaskRunner implements AutoCloseable {
         && taskQueue.take(this::closeSessionAside).map(Errand::new).map(errands::add).isPresent();
   }
 
-  /** A task that is aside waits for the connection too, and must not seem stalled meanwhile. */
-  private void keepPace(long bytes) {
-    errands.forEach(errand -> errand.localTask.paced(true));
-    pace.accept(bytes);
-    errands.forEach(errand -> errand.localTask.paced(false));
+  private void keepAlive(Errand errand, long nowMillis) {
+    if (nowMillis - aliveMillis >= KEEP_ALIVE_MILLIS) {
+      aliveMillis = nowMillis;
+      requireNonNull(errand.context).keepAlive(job(errand).snapshot());
+    }
   }
 
   private Job job(Errand errand) {
     if (errand.job == null) {
-      errand.job =
-          Job.of(
-              new JobContext(
-                  ports,
-                  taskQueue,
-                  limits.get(),
-                  session(),
-                  errand.localTask,
-                  this::keepPace,
-                  aside,
-                  () -> retiring));
+      errand.context =
+          new JobContext(
+              ports,
+              taskQueue,
+              limits.get(),
+              session(),
+              errand.localTask,
+              pace,
+              aside,
+              () -> retiring);
+      errand.job = Job.of(errand.context);
     }
     return errand.job;
   }

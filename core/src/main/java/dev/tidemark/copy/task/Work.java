@@ -3,6 +3,8 @@ package dev.tidemark.copy.task;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.ScanLayout;
+import dev.tidemark.model.mark.StoredScan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,22 +25,33 @@ public sealed interface Work {
       implements Work {}
 
   /**
-   * Takes part in reading the whole table under a shared snapshot. It is amended as the scan goes.
+   * Opens a scan, or takes part in reading the whole table under a shared snapshot. It is amended
+   * as the scan goes.
    *
    * @param opened null for the task that is to open the scan
    * @param shared ids by which to join the snapshot
    * @param done the pieces that the planner knows to be staged
-   * @param anchor whether this task must keep the snapshot open, and announce the result
+   * @param anchor whether this task must keep the snapshot open, read whatever the caps say, and
+   *     announce the result
    */
   record Scan(
       ScanLayout layout,
-      @Nullable Repair repair,
       ScanState.@Nullable Opened opened,
       List<String> shared,
       List<Integer> todo,
-      List<ScanState.Piece> done,
+      List<StoredScan.Piece> done,
       boolean anchor)
       implements Work {}
+
+  /**
+   * Adds a piece to a stored scan.
+   *
+   * @param scan without its pieces
+   */
+  record Piece(StoredScan scan, int number, @Nullable Repair repair) implements Work {}
+
+  /** Writes the mark that ends the stored scan of this window. */
+  record Announce(long read, Mark mark) implements Work {}
 
   /** Sums one stretch of a finished scan's runs, and offers these chunks of it. */
   record Fold(Mark.Scanned scan, int stretch, List<Chunk> chunks) implements Work {}

@@ -4,6 +4,7 @@ import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.table.Capture;
 import java.util.List;
 import java.util.Map;
@@ -60,4 +61,7 @@ public interface CopyView {
 
   /** The finished scans whose windows are open, oldest first. */
   List<Mark.Scanned> scans();
+
+  /** The oldest unfinished scan that has been stored, and whose window is open. */
+  Optional<StoredScan> storedScan();
 }

@@ -15,7 +15,9 @@ import dev.tidemark.model.chunk.Point;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.row.PairedCount;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.row.Segment;
@@ -288,15 +290,16 @@ final class LaneCopy implements CopyView, AutoCloseable {
       Predicate<Slice> inRange = axis.within(high.chunk().range());
       windows.fold(high, located -> inRange.test(located) ? axis.image(located) : null, unseen);
       if (windows.isByKey(high.read())) {
-        new KeyReconciler(capture, unseen.sorted(), sink).run(staged);
+        new KeyReconciler(capture, unseen.sorted(), high.repair(), sink).run(staged);
       } else if (UnorderedReconciler.appliesTo(staged)) {
         new UnorderedReconciler(hasher, unseen, sink).run(staged);
       } else {
         new Reconciler(hasher, unseen.sorted(), high.repair(), sink).run(staged);
       }
     }
+    boolean paired = high.repair() && windows.isByKey(high.read());
     for (Segment segment : staged) {
-      copiedRows += segment.copies();
+      copiedRows += paired ? PairedCount.read(segment.digest().rows()) : segment.copies();
       copiedBytes += segment.rows().length();
     }
     coverage.add(high.chunk());
@@ -388,6 +391,11 @@ final class LaneCopy implements CopyView, AutoCloseable {
   @Override
   public List<Mark.Scanned> scans() {
     return windows.all().stream().map(Windows.Window::scan).filter(Objects::nonNull).toList();
+  }
+
+  @Override
+  public Optional<StoredScan> storedScan() {
+    return windows.all().stream().map(Windows.Window::stored).filter(Objects::nonNull).findFirst();
   }
 
   @Override

@@ -2,10 +2,12 @@ package dev.tidemark.merge.window;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.RowMultiset;
 import java.util.Collection;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Windows implements AutoCloseable {
   /**
    * The window needs the changes from {@code fromPos} on. Its low mark is at {@code lowPos}. {@code
-   * byKey} is that of the scan that it is a fold of.
+   * byKey} is that of the scan that it is a fold of. A scan has {@code stored} until it is
+   * finished.
    */
   public record Window(
       long read,
@@ -28,7 +31,8 @@ public final class Windows implements AutoCloseable {
       long fromPos,
       long lowPos,
       Mark.@Nullable Scanned scan,
-      boolean byKey) {}
+      boolean byKey,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredScan stored) {}
 
   public record Saved(List<Window> open, long doubtfulFrom, WindowArchive.@Nullable Saved archive) {
     public static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE, null);
@@ -84,7 +88,7 @@ public final class Windows implements AutoCloseable {
 
   public void open(long read, Range range) {
     open.putIfAbsent(
-        read, new Window(read, range, Math.min(doubtfulFrom(), pos()), pos(), null, false));
+        read, new Window(read, range, Math.min(doubtfulFrom(), pos()), pos(), null, false, null));
   }
 
   /** Nothing is staged under a scan's own window, so from here on it holds no staging back. */
@@ -92,14 +96,28 @@ public final class Windows implements AutoCloseable {
     open.computeIfPresent(
         scan.read(),
         (read, window) ->
-            new Window(read, window.range(), window.fromPos(), Long.MAX_VALUE, scan, scan.byKey()));
+            new Window(
+                read, window.range(), window.fromPos(), Long.MAX_VALUE, scan, scan.byKey(), null));
+  }
+
+  /** As {@link #scanned}, for a scan that lacks pieces. */
+  public void stored(StoredScan news) {
+    Window window = open.get(news.read());
+    if (window != null && window.scan() == null) {
+      StoredScan all = window.stored() == null ? news : window.stored().plus(news.pieces());
+      open.put(
+          news.read(),
+          new Window(
+              news.read(), window.range(), window.fromPos(), Long.MAX_VALUE, null, false, all));
+    }
   }
 
   public void branch(long read, long scan) {
     Window trunk = open.get(scan);
     if (trunk != null) {
       open.computeIfAbsent(
-          read, _ -> new Window(read, trunk.range(), trunk.fromPos(), pos(), null, trunk.byKey()));
+          read,
+          _ -> new Window(read, trunk.range(), trunk.fromPos(), pos(), null, trunk.byKey(), null));
     }
   }
 

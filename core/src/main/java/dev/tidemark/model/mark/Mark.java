@@ -429,13 +429,21 @@ public sealed interface Mark {
   }
 
   /**
-   * The whole table has been read under one token, into sorted runs that no merger reads. Written
-   * on a session that held the token's snapshot. It is kept, for planners, while the window is
-   * open.
+   * Adds pieces to what is known of a scan, which is kept for planners while its window is open.
+   * Written on the session that read them, and the first on the one that took the token. So no
+   * crash or failover can undo a commit that they saw, and leave the mark.
+   */
+  record Stored(Placement placement, StoredScan scan) implements ForTable {}
+
+  /**
+   * The whole table has been read into sorted runs that no merger reads. Written on a session that
+   * held the token's snapshot, unless the token is in the log already. It is kept, for planners,
+   * while the window is open.
    *
    * @param stretches the number of equal parts of the hash axis by which the runs can be fetched
    * @param byKey whether its pieces saw any number of commits beyond the token, so that the rows
-   *     whose keys those changed must be taken from the log
+   *     whose keys those changed must be taken from the log. The chunks of such a repair have
+   *     {@link dev.tidemark.model.row.PairedCount}s.
    */
   record Scanned(
       Placement placement,

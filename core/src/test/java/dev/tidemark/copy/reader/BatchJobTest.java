@@ -88,7 +88,8 @@ class BatchJobTest {
         new ReadingPorts(
             fake(Source.class), node, crew.copy, crew, crew.copy, crew.copy, new Random(1));
     Limits limits = new Limits(CHUNK_BYTES, 16 * CHUNK_BYTES, spills);
-    try (TaskRunner runner = new TaskRunner(ports, queue, () -> limits, _ -> {}, Runnable::run)) {
+    try (TaskRunner runner =
+        new TaskRunner(ports, queue, () -> limits, FakePace.uncapped(), Runnable::run)) {
       for (int steps = 0; runner.step(0) != TaskRunner.Step.IDLE; steps++) {
         assertThat(steps).isLessThan(100);
       }

@@ -242,7 +242,8 @@ class CopyingTest {
   }
 
   @Test
-  @KnownIssue("a scan starts over if all its readers die before it has read the whole table")
+  @KnownIssue(
+      "a keyless table's scan starts over if all its readers die before it has read the whole table")
   void aScanKeepsItsPiecesWhenEveryNodeIsReplaced() {
     Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
     crew.runUntil(() -> crew.table.rowsRead > ROWS * 2 / 3);

@@ -14,6 +14,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
@@ -56,6 +57,9 @@ final class Crew implements RunStore {
   long nowMillis;
   boolean commits = true;
 
+  /** Each reader's cap, or zero. */
+  long bytesPerSecond;
+
   /** The planner is told that its merger has come no further. */
   long mergedUpTo = Long.MAX_VALUE;
 
@@ -84,8 +88,13 @@ final class Crew implements RunStore {
   private long nextOffset;
 
   Crew(List<Integer> chunkColumns, Path spills) {
+    this(chunkColumns, FakeTable.SHAPE, spills);
+  }
+
+  Crew(List<Integer> chunkColumns, Shape shape, Path spills) {
+    table.clock = () -> nowMillis;
     this.spills = spills;
-    copy = new FakeCopy(chunkColumns);
+    copy = new FakeCopy(chunkColumns, shape);
     List.of("a", "b", "c").forEach(name -> nodes.put(name, new Node(name)));
     replacePlanner();
   }
@@ -180,6 +189,8 @@ final class Crew implements RunStore {
                       mark(
                           session,
                           Mark.decode(Slice.of((byte[]) ((List<?>) arguments[0]).getFirst())));
+                  case "token" -> new Token(0, List.of());
+                  case "heartbeat" -> mark(session, new Mark.Heartbeat(new Token(0, List.of()), 0));
                   case "close" -> closed.add(session);
                   case "toString" -> type.getSimpleName();
                   default -> throw new AssertionError(method);
@@ -232,7 +243,12 @@ final class Crew implements RunStore {
       Limits limits = new Limits(CHUNK_BYTES, 64 * CHUNK_BYTES, spills);
       while (runners.size() < READERS) {
         runners.add(
-            new TaskRunner(ports, taskQueue, () -> limits, _ -> {}, work -> aside.execute(work)));
+            new TaskRunner(
+                ports,
+                taskQueue,
+                () -> limits,
+                new FakePace(() -> nowMillis, () -> bytesPerSecond),
+                work -> aside.execute(work)));
       }
     }
 

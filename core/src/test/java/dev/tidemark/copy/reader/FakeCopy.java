@@ -13,11 +13,13 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.PairedCount;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
@@ -50,6 +52,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
   boolean paused;
   boolean repair;
   int earlierLost;
+  Runnable onReadBack = () -> {};
   long pos = GENERATION;
 
   private final Capture capture;
@@ -57,6 +60,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
   private final Coverage coverage;
   private final Map<Long, Range> windows = new LinkedHashMap<>();
   private final List<Mark.Scanned> scans = new ArrayList<>();
+  private final Map<Long, StoredScan> stored = new LinkedHashMap<>();
   private final List<List<Segment>> staged = new ArrayList<>();
   private final Map<Point, List<String>> regionPoints = new TreeMap<>();
   private List<List<String>> regions;
@@ -93,6 +97,8 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
       case Mark.Fold fold -> windows.compute(fold.read(), (_, _) -> windows.get(fold.scan()));
       case Mark.GiveUp giveUp -> windows.remove(giveUp.read());
       case Mark.Scanned scan -> scans.add(scan);
+      case Mark.Stored(_, StoredScan scan) ->
+          stored.merge(scan.read(), scan, (all, more) -> all.plus(more.pieces()));
       case Mark.Regions cut when regions == null -> {
         regions = cut.bounds();
         regions.forEach(bound -> regionPoints.put(axis.at(bound), bound));
@@ -101,6 +107,8 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
       default -> {}
     }
     scans.removeIf(scan -> !windows.containsKey(scan.read()));
+    stored.keySet().retainAll(windows.keySet());
+    scans.forEach(scan -> stored.remove(scan.read()));
     return ++pos;
   }
 
@@ -109,12 +117,13 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
       coverage.add(high.chunk());
       List<Segment> segments = staged.get((int) high.staged().getFirst().offset());
       chunkSizes.add(segments.stream().mapToLong(segment -> segment.rows().length()).sum());
-      RowHasher hasher = new RowHasher(List.of());
+      RowHasher hasher = capture.hasher();
       Predicate<Slice> within = axis.within(high.chunk().range());
       for (Segment segment : segments) {
         segment.forEach((image, count) -> {
           assertThat(within.test(image) && high.chunk().hasHash(hasher.hash(image))).isTrue();
-          output.merge(image, count, Long::sum);
+          output.merge(image, PairedCount.net(count), Long::sum);
+          output.remove(image, 0L);
         });
       }
     }
@@ -131,6 +140,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
 
   @Override
   public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink) {
+    onReadBack.run();
     long seq = firstSeq;
     for (; seq > earlierLost && seq <= Math.min(lastSeq, earlier.size()); seq++) {
       sink.accept(new OutputRow(seq, 0, Op.READ, 1, null, earlier.get((int) seq - 1), 0, 0, null));
@@ -246,6 +256,11 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
   @Override
   public Map<Long, Range> windows() {
     return windows;
+  }
+
+  @Override
+  public Optional<StoredScan> storedScan() {
+    return stored.values().stream().findFirst();
   }
 
   @Override

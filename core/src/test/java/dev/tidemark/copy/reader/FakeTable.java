@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 
 /** A table of (id, payload) rows that counts what is read of it. An id may be null or repeat. */
 final class FakeTable {
@@ -32,6 +34,7 @@ final class FakeTable {
           List.of(),
           List.of(List.of(0)));
 
+  static final Shape KEYED = new Shape(SHAPE.name(), 1, 1, SHAPE.columns(), List.of(0), List.of());
   private static final long NULL = Long.MIN_VALUE;
 
   record Row(long id, Slice image) {}
@@ -41,8 +44,17 @@ final class FakeTable {
   String samplePadding = "";
   long rowsRead;
   boolean sharing = true;
+  boolean scattered;
   int snapshots;
   int openSnapshots;
+  long file = 1;
+
+  /** Is told how many rows each read gives, so that it can let time pass. */
+  IntConsumer onRead = _ -> {};
+
+  LongSupplier clock = () -> 0;
+  long oldestSnapshotMillis;
+
   private int restarts;
 
   /** Ends every snapshot. A reader learns of that only when it next uses its own. */
@@ -76,6 +88,7 @@ final class FakeTable {
     private final List<Row> seen;
     private final Token token;
     private final int boot = restarts;
+    private final long openedMillis = clock.getAsLong();
 
     View(List<Row> seen, Token token) {
       this.seen = seen;
@@ -133,6 +146,21 @@ final class FakeTable {
     }
 
     @Override
+    public void readPages(long from, long end, Consumer<Slice> images) {
+      give(seen.subList((int) from, (int) end), images);
+    }
+
+    @Override
+    public long file() {
+      return file;
+    }
+
+    @Override
+    public boolean isScattered(List<Integer> columns, List<String> bound) {
+      return scattered;
+    }
+
+    @Override
     public long extent() {
       return seen.size();
     }
@@ -141,6 +169,7 @@ final class FakeTable {
     public void close() {
       shared.values().remove(this);
       openSnapshots--;
+      oldestSnapshotMillis = Math.max(oldestSnapshotMillis, clock.getAsLong() - openedMillis);
     }
 
     private void give(List<Row> some, Consumer<Slice> images) {
@@ -148,6 +177,7 @@ final class FakeTable {
         throw new SourceException("the source has restarted");
       }
       rowsRead += some.size();
+      onRead.accept(some.size());
       some.forEach(row -> images.accept(row.image()));
     }
 

@@ -113,6 +113,7 @@ class GiantTableTest implements Mailbox {
         TaskStatus.Phase.FINISHED,
         read,
         Chunk.of(range),
+        TaskStatus.NO_PIECE,
         0,
         copy.pos,
         0,

@@ -13,8 +13,8 @@ class ReadCapsTest {
   @Test
   void aServersCapHoldsBackOnlyTheReadsOfThatServer() {
     assign(0, Map.of("db2", 1_000_000L));
-    caps.newReader(() -> "db3").accept(1_000_000_000_000L);
-    caps.newReader(() -> "db2").accept(400_000);
+    assertThat(isPaidAtOnce("db3", 1_000_000_000_000L)).isTrue();
+    assertThat(isPaidAtOnce("db2", 4_000_000)).isFalse();
 
     assertThat(caps.serverRates().get("db2").capped()).isTrue();
     assertThat(caps.serverRates().get("db3").capped()).isFalse();
@@ -24,9 +24,15 @@ class ReadCapsTest {
   @Test
   void theCapOnAllHoldsBackReadsOfAnyServer() {
     assign(1_000_000, Map.of());
-    caps.newReader(() -> "db3").accept(400_000);
+    assertThat(isPaidAtOnce("db3", 4_000_000)).isFalse();
 
     assertThat(caps.rate().capped()).isTrue();
+  }
+
+  private boolean isPaidAtOnce(String server, long bytes) {
+    Pace pace = caps.newPace(() -> server);
+    pace.spend(bytes);
+    return pace.isPaid();
   }
 
   private void assign(long all, Map<String, Long> servers) {

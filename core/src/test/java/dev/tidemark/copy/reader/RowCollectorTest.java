@@ -13,7 +13,6 @@ import dev.tidemark.output.Samples;
 import dev.tidemark.source.RowSink;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,15 +25,15 @@ class RowCollectorTest {
     LocalTask task =
         new LocalTask(0, new Task(1, capture, 1, Task.Urgency.CHORE, new Work.Survey(1), 0));
     Limits limits = new Limits(MIB, MIB, MIB, spills);
-    LongAdder paced = new LongAdder();
+    FakePace pace = FakePace.uncapped();
     JobContext context =
         new JobContext(
-            null, new TaskQueue(null), limits, null, task, paced::add, Runnable::run, () -> false);
+            null, new TaskQueue(null), limits, null, task, pace, Runnable::run, () -> false);
     try (RowMultiset rows = limits.newTally(capture);
         RowCollector collector = new RowCollector(context, rows)) {
       RowSink sink = RowSink.of(collector);
       sink.readAhead(MIB);
-      assertThat(paced.sum()).isEqualTo(MIB);
+      assertThat(pace.spentBytes()).isEqualTo(MIB);
       sink.stored(MIB);
       assertThat(task.status().beats()).isEqualTo(2);
       sink.accept(Slice.of(new byte[] {2, '7'}));

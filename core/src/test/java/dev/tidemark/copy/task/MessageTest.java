@@ -7,6 +7,8 @@ import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
+import dev.tidemark.model.mark.ScanLayout;
+import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
@@ -26,8 +28,8 @@ class MessageTest {
   private static final Token TOKEN = new Token(9, List.of(7L));
   private static final RunAddress RUN = new RunAddress(1, 2, 3);
   private static final ScanLayout LAYOUT = new ScanLayout(2, true, 4);
-  private static final ScanState.Opened OPENED = new ScanState.Opened(5, 0, TOKEN, 100, 0, 0);
-  private static final ScanState.Piece PIECE = new ScanState.Piece(1, RUN, Digest.EMPTY);
+  private static final ScanState.Opened OPENED = new ScanState.Opened(5, 0, TOKEN, 100);
+  private static final StoredScan.Piece PIECE = new StoredScan.Piece(1, RUN, Digest.EMPTY);
 
   @Test
   void readsWhatAnEarlierReleaseWrote() throws IOException {
@@ -41,7 +43,13 @@ class MessageTest {
 
   @Test
   void readsWhatItWrites() {
-    assertThat(messages()).allMatch(message -> Message.decode(message.encode()).equals(message));
+    List<Message> messages = messages();
+    Task task = ((Message.Order) messages.getFirst()).task();
+    StoredScan scan = new StoredScan(5, TOKEN, 100, 7, LAYOUT, List.of(PIECE));
+    Mark finished = scan.finished(task.capture().placement(), 4);
+    messages.add(new Message.Order(task.withWork(new Work.Piece(scan, 0, null))));
+    messages.add(new Message.Order(task.withWork(new Work.Announce(5, finished))));
+    assertThat(messages).allMatch(message -> Message.decode(message.encode()).equals(message));
   }
 
   static List<Message> messages() {
@@ -57,8 +65,7 @@ class MessageTest {
     Repair repair =
         new Repair(List.of(new Repair.Records(0, 1, 8, false)), new Digest(1, 2, 3), false, null);
     List<Chunk> chunks = List.of(Chunk.of(new Range(List.of("1"), List.of())));
-    Work.Scan scan =
-        new Work.Scan(LAYOUT, repair, OPENED, List.of("id"), List.of(0), List.of(PIECE), true);
+    Work.Scan scan = new Work.Scan(LAYOUT, OPENED, List.of("id"), List.of(0), List.of(PIECE), true);
     List<Message> messages = new ArrayList<>();
     for (Work work :
         List.of(
@@ -70,7 +77,7 @@ class MessageTest {
             new Work.GiveUp(5))) {
       messages.add(new Message.Order(new Task(6, capture, 4, Task.Urgency.BULK, work, 0)));
     }
-    ScanState state = new ScanState(LAYOUT, OPENED, "id", 0, List.of(PIECE));
+    ScanState state = new ScanState(LAYOUT, OPENED, "id", 0, false, List.of(PIECE));
     TaskStatus status =
         new TaskStatus(
             6,
@@ -80,6 +87,7 @@ class MessageTest {
             TaskStatus.Phase.RUNNING,
             5,
             chunks.getFirst(),
+            0,
             1,
             2,
             3,

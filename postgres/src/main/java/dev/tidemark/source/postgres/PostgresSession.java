@@ -218,11 +218,6 @@ final class PostgresSession implements Session {
   }
 
   @Override
-  public long server() {
-    return database.startMicros();
-  }
-
-  @Override
   public Token token() {
     database.requireIdle();
     return Snapshots.parseToken(database.text("SELECT pg_current_snapshot()::text"));

@@ -7,6 +7,7 @@ import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.SlowScans;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import java.util.List;
@@ -30,7 +31,6 @@ class ScanIT {
             Rig.on(Kind.POSTGRES)
                 .tables(HEAP)
                 .set("copy.chunk_mb", 0.1)
-                .set("source.max_read_mb_s", 3)
                 .set("source.max_connections", 9)
                 .set("source.max_slowdown_percent", 0)
                 .set("shards", 3)
@@ -43,6 +43,9 @@ class ScanIT {
                 new ByteArrayDeserializer(),
                 new ByteArrayDeserializer())) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.hidePages();
+      // Three readers, and so 3 MiB/s in all.
+      var _ = new SlowScans(rig, 1);
       rig.startNodes();
       rig.watch().await("the scan is well under way", () -> stagedBlocks(consumer) > BLOCKS);
       assertThat(rig.watch().copiedRows(HEAP)).as("the scan has not ended").isZero();

@@ -172,14 +172,8 @@ public final class PostgresSnapshot implements Snapshot {
     long from = extent * piece / pieces;
     long end = extent * (piece + 1) / pieces;
     SnapshotRenewer.Pages pages =
-        (first, next, sink) -> {
-          String query = select() + " WHERE ctid >= '(" + first + ",0)'";
-          if (next < end || piece + 1 < pieces) {
-            query += " AND ctid < '(" + next + ",0)'";
-          }
-          preferIndexes(true);
-          copier.copy(planned(query), name, attributes.size(), sink);
-        };
+        (first, next, sink) ->
+            readPages(first, next < end || piece + 1 < pieces ? next : Long.MAX_VALUE, sink);
     try {
       if (renewer == null) {
         pages.read(from, end, images);
@@ -208,6 +202,14 @@ public final class PostgresSnapshot implements Snapshot {
   private static String onPages(long from, long to) {
     return " WHERE ctid >= '(%d,0)'".formatted(from)
         + (to == Long.MAX_VALUE ? "" : " AND ctid < '(%d,0)'".formatted(to));
+  }
+
+  /** A renewer has the connection to itself between pieces, and keeps it busy. */
+  @Override
+  public void keepAlive() {
+    if (renewer == null) {
+      database.execute("SELECT");
+    }
   }
 
   private void noteLoss() {

@@ -1,4 +1,4 @@
-package dev.tidemark.copy.task;
+package dev.tidemark.model.mark;
 
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
@@ -13,6 +13,9 @@ import dev.tidemark.model.row.RowHasher;
 public record ScanLayout(int sourcePieces, boolean repair, int stretches) {
   private static final int MAX_PIECES = 512;
 
+  /** If every node dies, each reader loses half a piece on average, and so all of them a tenth. */
+  private static final int ROUNDS_TO_RESUME = 5;
+
   /**
    * A fold fetches one block from each piece. Letting both counts grow as the square root of the
    * size keeps those blocks near a sixteenth of a chunk.
@@ -26,6 +29,16 @@ public record ScanLayout(int sourcePieces, boolean repair, int stretches) {
     int sourcePieces = Math.clamp(inWholeRounds, 1, MAX_PIECES);
     int stretches = Math.clamp(chunks, 1, 4 * sourcePieces);
     return new ScanLayout(sourcePieces, repair, Integer.highestOneBit(stretches));
+  }
+
+  /** With smaller pieces, for a scan that keeps those that it has stored. */
+  public ScanLayout toResume(long chunks, int readerCount) {
+    long least = Math.min((long) ROUNDS_TO_RESUME * readerCount, chunks);
+    return new ScanLayout(Math.clamp(least, sourcePieces, MAX_PIECES), repair, stretches);
+  }
+
+  public boolean isOfOutput(int piece) {
+    return piece >= sourcePieces;
   }
 
   public int pieces() {
