@@ -47,7 +47,7 @@ public @interface KnownIssue {
         return;
       }
       fail(
-          "This no longer shows, so remove its mark and its entry in the README or the limits: "
+          "This no longer shows, so remove its mark and its entry in the open bugs or the limits: "
               + issue);
     }
   }
