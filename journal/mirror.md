@@ -21,9 +21,10 @@ A row that survives has the same text under both types, so no cast can fail, and
 |---|---|
 | Apply them as they come, and commit with `exact` false | A ledger's total dips in a repair. A change does not say that its table is in one, so the mirror would learn it only at the cut. |
 | A typed shadow table, swapped in by a rename | Views follow the old table, and grants and policies are lost. It does nothing for a repair, or for one lane's new copy. Lanes with different columns cannot share it. |
-| **Text with signed counts, in a table for each lane** | Chosen. It serves repairs, new copies, a long catching up and a table that the target refuses. It costs a second write. |
+| Text with signed counts, in a table for each lane | Quick to drop, but each new table takes several locks. 4,000 tables ran the target out of shared memory at its default settings. |
+| **Text with signed counts, in one table for all lanes** | Chosen. It serves repairs, new copies, a long catching up and a table that the target refuses. It costs a second write. |
 
-A first load has no readers, so its rows go straight into a typed table with a hidden name. A cut that fits in memory is applied from there.
+A first load has no readers, so its rows go straight into a typed table with a hidden name, once there are 500. A cut that fits in memory is applied from there.
 
 ## Following an alter
 

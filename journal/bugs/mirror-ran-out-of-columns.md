@@ -10,7 +10,7 @@
 
 **Cost.** That copies the table under an exclusive lock. Triggers are not carried over. A view on the table makes it fail, as do [policies and grants on columns](remade-mirror-table-opened-up.md).
 
-**Later.** BillingMirror gave way to [the mirror](../mirror.md), which keeps a table for each lane. It does not make a table anew by itself, but loads one again that the user drops.
+**Later.** BillingMirror gave way to [the mirror](../mirror.md), which holds a lane's rows as text until all lanes agree. It does not make a table anew by itself, but loads one again that the user drops.
 
 **Left open then.** A table that needs over 1,598 columns at once, beside the mirror's own two. Making it anew frees nothing there, and the old columns cannot go while another lane's rows may need them.
 That would take a table for each lane.

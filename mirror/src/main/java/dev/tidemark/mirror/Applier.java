@@ -23,6 +23,9 @@ final class Applier {
   /** A group that the target refuses takes at most a fifth of the time. */
   private static final int REST_PER_TRY = 4;
 
+  /** Each takes about five of the target's locks, of which it has some 7,000 by default. */
+  private static final int NEW_TABLES_PER_CUT = 400;
+
   private static final Duration LEAST_REST = Duration.ofSeconds(1);
 
   private final MirrorOptions options;
@@ -32,6 +35,7 @@ final class Applier {
   private final Map<String, MirrorTable> tables = new TreeMap<>();
   private final Map<String, Records.Saved> saved = new HashMap<>();
   private long lastCut;
+  private long newTables;
   private boolean hasUncommitted;
 
   Applier(MirrorOptions options, Workshop shop, Consumer<String> log) {
@@ -83,6 +87,7 @@ final class Applier {
     if (cut != null) {
       List<Member> members = members(cut);
       boolean mayLackPartitions = members.stream().anyMatch(Applier::isUnknown);
+      newTables = 0;
       Groups.of(members).forEach(group -> publish(group, mayLackPartitions));
       lastCut = cut.pos();
     }
@@ -180,10 +185,15 @@ final class Applier {
     boolean isNewFamily =
         group.stream().anyMatch(member -> member.root() != null)
             && group.stream().allMatch(member -> member.parent() == null);
-    if (!group.stream().allMatch(Member::isReady) || (isNewFamily && mayLackPartitions)) {
+    long news =
+        group.stream().filter(member -> member.isExact() && member.table().isHidden()).count();
+    if (!group.stream().allMatch(Member::isReady)
+        || (isNewFamily && mayLackPartitions)
+        || (news > 0 && newTables >= NEW_TABLES_PER_CUT)) {
       group.forEach(member -> note(member, waitingState(member), errorOf(member)));
       return;
     }
+    newTables += news;
     Publication publication = new Publication(shop, dropped, group);
     publication.storeWhatCannotBeAppliedFromMemory();
     List<Holdings> before = group.stream().map(member -> member.table().holdings).toList();

@@ -71,6 +71,10 @@ record LaneRows(
     return new LaneRows(lane, layout, all, stored, pending, end).under(next);
   }
 
+  LaneRows asStored() {
+    return new LaneRows(lane, layout, slots, true, pending, end);
+  }
+
   LaneRows withPending(long number) {
     return new LaneRows(lane, layout, slots, stored, number, end);
   }

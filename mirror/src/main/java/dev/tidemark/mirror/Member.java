@@ -26,7 +26,8 @@ record Member(MirrorTable table, @Nullable TablePosition position, @Nullable Nam
   /** Whether the mirror is no longer asked for it. It then stays as it is, in case it is again. */
   boolean isLeftOut() {
     Storage storage = table.holdings.storage();
-    return position == null && storage != null && storage.layout().isOfATable();
+    return position == null
+        && (storage == null ? !table.holdings.lanes().isEmpty() : storage.layout().isOfATable());
   }
 
   /** Whether its changes so far add up to something that readers may see. */
@@ -39,7 +40,7 @@ record Member(MirrorTable table, @Nullable TablePosition position, @Nullable Nam
     if (position != null && isExact()) {
       return position.schema().map(table::layoutOf);
     }
-    if (isLeftOut()) {
+    if (isLeftOut() && table.holdings.storage() != null) {
       return Optional.ofNullable(table.holdings.storage()).map(Storage::layout);
     }
     return table.holdings.lanes().stream()

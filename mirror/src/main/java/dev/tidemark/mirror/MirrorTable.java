@@ -16,8 +16,11 @@ final class MirrorTable {
   /** Enough for a COPY to be worth its round trips. */
   private static final int LOADED_ROWS = 4_000;
 
+  /** Fewer are not worth a table of their own, as a transaction cannot make thousands. */
+  private static final int FEWEST_LOADED_ROWS = 500;
+
   /** A lane's rows in memory, with the schema that they came with. */
-  private record Buffer(Schema schema, BufferedRows rows, boolean loads) {}
+  private record Buffer(Schema schema, BufferedRows rows) {}
 
   final String name;
   Holdings holdings;
@@ -48,7 +51,7 @@ final class MirrorTable {
     if (change.before() != null) {
       buffer.rows.add(change.before(), -change.count());
     }
-    if (change.after() != null && buffer.loads && change.op() == Change.Op.READ) {
+    if (change.after() != null && change.op() == Change.Op.READ && isHidden()) {
       if (buffer.rows.load(change.after(), change.count()) >= LOADED_ROWS) {
         store(change.lane());
       }
@@ -127,8 +130,7 @@ final class MirrorTable {
     Layout layout = layoutOf(schema);
     LaneRows rows = holdings.open(lane).orElse(null);
     if (rows == null) {
-      boolean stored = joinsTheLoad(lane, schema, layout);
-      holdings = holdings.replace(null, LaneRows.of(lane, layout, stored));
+      holdings = holdings.replace(null, LaneRows.of(lane, layout, false));
     } else if (!rows.layout().equals(layout)) {
       store(lane);
       LaneRows stored = holdings.open(lane).orElseThrow();
@@ -136,31 +138,15 @@ final class MirrorTable {
     }
     boolean goesOn = former != null && buffers.containsKey(lane);
     Buffer buffer =
-        new Buffer(
-            schema,
-            goesOn ? requireNonNull(former).rows : new BufferedRows(lane),
-            loads(holdings.open(lane).orElseThrow()));
+        new Buffer(schema, goesOn ? requireNonNull(former).rows : new BufferedRows(lane));
     buffers.put(lane, buffer);
     return buffer;
   }
 
-  private boolean joinsTheLoad(int lane, Schema schema, Layout layout) {
+  /** Whether readers have yet to see a table of this name. */
+  boolean isHidden() {
     Storage storage = holdings.storage();
-    if (storage == null) {
-      holdings =
-          holdings.with(StoredTable.createHidden(shop, schema.schemaName(), layout).storage());
-      return true;
-    }
-    return storage.hidden()
-        && storage.layout().equals(layout)
-        && holdings.lanes().stream()
-            .noneMatch(other -> other.stored() && (other.lane() == lane || other.end() != null));
-  }
-
-  /** Whether its new rows go straight into the stored table. */
-  private boolean loads(LaneRows rows) {
-    Storage storage = holdings.storage();
-    return storage != null && storage.hidden() && rows.stored() && rows.fits(storage.layout());
+    return storage == null || storage.hidden();
   }
 
   private void store(int lane) {
@@ -169,12 +155,30 @@ final class MirrorTable {
       return;
     }
     LaneRows rows = holdings.open(lane).orElseThrow();
+    List<BufferedRows.Row> added = buffer.rows.added();
+    if (holdings.storage() == null
+        && added.size() >= FEWEST_LOADED_ROWS
+        && rows.fits(rows.layout())) {
+      String schema = buffer.schema.schemaName();
+      holdings = holdings.with(StoredTable.createHidden(shop, schema, rows.layout()).storage());
+    }
     LaneRows next = PendingRows.append(shop, rows, buffer.rows.removed());
-    if (buffer.loads) {
-      buffer.rows.addTo(new StoredTable(shop, requireNonNull(holdings.storage())));
+    if (mayLoad(rows)) {
+      new StoredTable(shop, requireNonNull(holdings.storage())).copy(lane, added);
+      next = next.asStored();
     } else {
-      next = PendingRows.append(shop, next, buffer.rows.added());
+      next = PendingRows.append(shop, next, added);
     }
     holdings = next.equals(rows) ? holdings : holdings.replace(rows, next);
+  }
+
+  /** Whether its new rows can go straight into the stored table. */
+  private boolean mayLoad(LaneRows rows) {
+    Storage storage = holdings.storage();
+    return storage != null
+        && storage.hidden()
+        && rows.fits(storage.layout())
+        && (rows.stored()
+            || holdings.lanes().stream().noneMatch(other -> other.stored() && other.end() != null));
   }
 }

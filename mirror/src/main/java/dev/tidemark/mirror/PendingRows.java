@@ -6,24 +6,25 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * One lane's changes that have been committed, but that readers must not see yet. They are text in
- * a table of their own, with a cell for each of the lane's {@linkplain LaneRows#slots slots}.
+ * One lane's changes that have been committed, but that readers must not see yet. They are text,
+ * with a cell for each of the lane's {@linkplain LaneRows#slots slots}. All lanes share one table,
+ * as a transaction cannot lock thousands of new ones.
  */
 final class PendingRows {
   private final Database database;
   private final int lane;
-  private final long number;
 
-  /** A query for rows in which none comes twice, with only the cells of present columns. */
+  /** A subquery for rows of which none cancels another, with only the cells of present columns. */
   private final String sum;
 
+  private final boolean removes;
   private final Map<String, Integer> places = new HashMap<>();
 
   /** Adds the rows up, in order to apply them. */
   PendingRows(Database database, LaneRows rows) {
     this.database = database;
     lane = rows.lane();
-    number = rows.pending();
+    long number = rows.pending();
     List<String> cells = new ArrayList<>();
     for (int at = 1; at <= rows.slots().size(); at++) {
       LaneRows.Slot slot = rows.slots().get(at - 1);
@@ -36,38 +37,36 @@ final class PendingRows {
         places.put(slot.name(), cells.size());
       }
     }
-    boolean unaltered =
-        rows.slots().stream().allMatch(slot -> slot.name() != null && slot.fill() == null);
+    String own = "FROM tidemark_mirror.pending WHERE number = " + number;
     String present =
-        "(SELECT count, ARRAY[%s]::text[] COLLATE \"C\" AS cells FROM %s OFFSET 0) present"
-            .formatted(String.join(", ", cells), name(number));
-    if (database.holds("EXISTS (SELECT FROM %s WHERE count < 0)".formatted(name(number)))) {
-      sum = name(number) + "_sum";
+        "(SELECT count, ARRAY[%s]::text[] COLLATE \"C\" AS cells %s OFFSET 0) present"
+            .formatted(String.join(", ", cells), own);
+    removes = database.holds("EXISTS (SELECT %s AND count < 0)".formatted(own));
+    if (removes) {
       database.run(
-          "CREATE UNLOGGED TABLE %s AS SELECT sum(count)::bigint AS count, cells FROM %s GROUP BY cells HAVING sum(count) <> 0"
-              .formatted(sum, present));
-    } else {
-      sum = unaltered ? name(number) : present;
+          "INSERT INTO tidemark_mirror.sums SELECT %d, sum(count), cells FROM %s GROUP BY cells HAVING sum(count) <> 0"
+              .formatted(number, present));
     }
+    sum =
+        removes
+            ? "(SELECT * FROM tidemark_mirror.sums WHERE number = %d) sums".formatted(number)
+            : present;
   }
 
-  /** Returns the lane's account, which then has a table for them. */
+  /** Returns the lane's account, which then has a number for them. */
   static LaneRows append(Workshop shop, LaneRows lane, List<BufferedRows.Row> rows) {
     if (rows.isEmpty()) {
       return lane;
     }
     long number = lane.pending() == 0 ? shop.records().nextNumber() : lane.pending();
-    if (lane.pending() == 0) {
-      shop.database()
-          .run(
-              "CREATE TABLE %s (count bigint, cells text[]) WITH (autovacuum_enabled = false)"
-                  .formatted(name(number)));
-    }
-    shop.writer().into(name(number), out -> rows.forEach(row -> write(lane, row, out)));
+    shop.writer()
+        .into("tidemark_mirror.pending", out -> rows.forEach(row -> write(number, lane, row, out)));
     return lane.withPending(number);
   }
 
-  private static void write(LaneRows lane, BufferedRows.Row row, CopyWriter out) {
+  private static void write(long number, LaneRows lane, BufferedRows.Row row, CopyWriter out) {
+    out.field(number);
+    out.plain('\t');
     out.field(row.count);
     out.plain('\t');
     out.plain('{');
@@ -84,17 +83,17 @@ final class PendingRows {
 
   static void drop(Database database, LaneRows lane) {
     if (lane.pending() != 0) {
-      database.run("DROP TABLE IF EXISTS %1$s, %1$s_sum".formatted(name(lane.pending())));
+      database.run(
+          "WITH sums AS (DELETE FROM tidemark_mirror.sums WHERE number = ?) DELETE FROM tidemark_mirror.pending WHERE number = ?",
+          lane.pending(),
+          lane.pending());
     }
-  }
-
-  private static String name(long number) {
-    return "tidemark_mirror.pending_" + number;
   }
 
   /** The table may still have its old types, and may lack the newest columns. */
   void removeFrom(StoredTable table) {
-    long copies = database.number("SELECT -sum(count) FROM %s WHERE count < 0".formatted(sum));
+    long copies =
+        removes ? database.number("SELECT -sum(count) FROM %s WHERE count < 0".formatted(sum)) : 0;
     if (copies > 0) {
       table.remove(
           lane,

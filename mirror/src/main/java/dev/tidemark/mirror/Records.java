@@ -30,6 +30,9 @@ final class Records {
       CREATE TABLE tidemark_mirror.dropped (
         name text, root text, origin text, pos bigint, relation regclass, stored_as text,
         identity text, details text);
+      CREATE TABLE tidemark_mirror.pending (number bigint, count bigint, cells text[]);
+      CREATE INDEX ON tidemark_mirror.pending (number);
+      CREATE UNLOGGED TABLE tidemark_mirror.sums (LIKE tidemark_mirror.pending INCLUDING INDEXES);
       CREATE FUNCTION tidemark_mirror.text_of(anyelement) RETURNS text
         LANGUAGE sql IMMUTABLE STRICT %s AS 'SELECT pg_catalog.format(''%%s'', $1)'
       """

@@ -64,7 +64,7 @@ class MirrorIT {
         CREATE TABLE ledger (book int, amount numeric, memo text) PARTITION BY LIST (book);
         CREATE TABLE ledger_0 PARTITION OF ledger FOR VALUES IN (0);
         CREATE TABLE ledger_1 PARTITION OF ledger FOR VALUES IN (1);
-        INSERT INTO ledger SELECT n % 2, 5, n % 50 FROM generate_series(1, 6000) n;
+        INSERT INTO ledger SELECT n % 2, 5, n % 2000 FROM generate_series(1, 6000) n;
         CREATE TYPE mood AS ENUM ('calm', 'rough');
         CREATE SCHEMA "a.""b";
         CREATE TABLE fixed (id int PRIMARY KEY, note text);

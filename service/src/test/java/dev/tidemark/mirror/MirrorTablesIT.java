@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What the mirror makes of given changes and cuts, in a real database. */
@@ -40,7 +41,9 @@ class MirrorTablesIT {
 
   @BeforeAll
   static void start() {
-    server = PostgresServer.start("lock_timeout = '500ms'");
+    server =
+        PostgresServer.start(
+            "lock_timeout = '500ms'", "max_locks_per_transaction = 16", "max_connections = 100");
   }
 
   @AfterAll
@@ -366,6 +369,23 @@ class MirrorTablesIT {
       mirror.cut();
     }
     assertThat(mirror.status("two").error()).contains("lock timeout");
+  }
+
+  @Test
+  @Tag("long")
+  void moreTablesAreLoadedAndCaughtUpThanOneTransactionCouldMake() {
+    List<Schema> tables =
+        IntStream.range(0, 1_200).mapToObj(at -> schema("t" + at, 1, ID, "1 id text")).toList();
+    tables.forEach(table -> mirror.row(table, 0, 1, "old"));
+    mirror.commitWithNoCut();
+    IntStream.range(0, 3).forEach(_ -> mirror.cut(tables.toArray(Schema[]::new)));
+    tables.forEach(table -> mirror.row(table, 0, -1, "old"));
+    tables.forEach(table -> mirror.row(table, 0, 1, "new"));
+    mirror.commitWithNoCut();
+    mirror.cut();
+    assertThat(mirror.log).isEmpty();
+    assertThat(mirror.rows("TABLE t999")).containsExactly("(new)");
+    tables.forEach(table -> mirror.execute("DROP TABLE " + table.tableName()));
   }
 
   @Test

@@ -50,7 +50,13 @@ final class RandomTable {
     List<Map<String, Object>> own = rows.get(lane);
     Schema schema = versions.get(heard[lane]).schema;
     int draw = random.nextInt(40);
-    if (draw < 20) {
+    if (draw == 0) {
+      // Enough for a first load to get a table of its own.
+      for (int count = 0; count < 600; count++) {
+        own.add(newRow(schema));
+        mirror.row(schema, lane, 1, own.getLast());
+      }
+    } else if (draw < 20) {
       Map<String, Object> row = newRow(schema);
       int copies = schema.key().isEmpty() ? 1 + random.nextInt(3) : 1;
       mirror.row(schema, lane, copies, row);
