@@ -30,3 +30,7 @@
 Seed 1000000256 was the oracle's fault: a mark that the journal had, and a lost shard never met, made it think that the shard's lane had answered up to there. Seed 1000001200 has secrets, so it loses no commit. It showed [another bug](second-sight-hid-a-restore.md).
 
 **Tests.** `UndecodableLogIT`, `LaterCommitsIT`, `MergerTest` and `UndecodedCommitsTest`.
+
+**Not built: to let receipts show that the lost transaction had no DDL.** Later commits could then pass in a pipeline that excludes something.
+But a receipt does not name its transaction, and from version 15 on the stream may not either. So any DDL since `restart_lsn` would still cost the slot, and the case would only be narrowed.
+It would also need a ledger that has outlasted each crash, no DDL that is yet to become visible, and a slot that is not behind the last trimming, as a standby's copy can be.
