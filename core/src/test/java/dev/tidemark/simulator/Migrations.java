@@ -182,7 +182,7 @@ final class Migrations {
       halves = application.writeUnderLock(table, migration.entries);
       migration.step();
     }
-    if (migration.entries.isEmpty()) {
+    if (migration.entries.isEmpty() && halves.isEmpty()) {
       return;
     }
 
