@@ -4,7 +4,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Alteration;
 import dev.tidemark.output.Lane;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,14 +17,11 @@ final class Alterations {
   /** {@code alteration} is null if the columns were only described. */
   private record Told(long seq, long pos, List<String> names, Alteration alteration) {}
 
-  private final List<Told> told = new ArrayList<>();
+  private final Retellings<Told> tellings = new Retellings<>();
+  private final List<Told> told = tellings.records;
 
-  /** A successor tells again what was not committed. */
-  void add(Lane lane, long seq, long pos) {
-    Told next = new Told(seq, pos, lane.capture().shape().names(), lane.alteration());
-    if (!told.contains(next)) {
-      told.add(next);
-    }
+  void add(SimulatedShardLog owner, Lane lane, long seq, long pos) {
+    tellings.add(owner, new Told(seq, pos, lane.capture().shape().names(), lane.alteration()));
   }
 
   boolean hasAt(long seq, Alteration alteration) {

@@ -18,10 +18,8 @@ import dev.tidemark.source.gate.GateHistories;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -48,7 +46,7 @@ final class Broker {
     final Map<Placement.Slot, LaneProgress> lanes = new TreeMap<>();
 
     final Map<Destination, OutputPartition> output = new TreeMap<>();
-    final Set<Slice> schemas = new LinkedHashSet<>();
+    final Retellings<Slice> schemas = new Retellings<>();
     final Tears tears = new Tears();
     ShardProgress report;
     List<TableName> pausedTables = List.of();

@@ -191,7 +191,9 @@ record SimulatedPipeline(Broker broker, Host host)
 
   @Override
   public void readSchemas(Placement table, int lane, Consumer<Slice> visitor) {
-    broker.call(host, () -> List.copyOf(topics(table.shards().get(lane)).schemas)).forEach(visitor);
+    broker
+        .call(host, () -> List.copyOf(topics(table.shards().get(lane)).schemas.records))
+        .forEach(visitor);
   }
 
   /** The simulated records are not encoded, so only a lane that has none can be scanned. */

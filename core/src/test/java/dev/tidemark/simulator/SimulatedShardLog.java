@@ -252,8 +252,11 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
     // Output follows from the journal, so it does no harm to show this before its commit.
     Recorder recorder = new Recorder(capture);
     SchemaJson.write(lane, seq, pos, recorder);
-    topics.schemas.add(recorder.records.getFirst().value());
-    broker.oracle.alterations(new Oracle.LaneId(capture.name(), lane.index())).add(lane, seq, pos);
+    topics.schemas.add(this, recorder.records.getFirst().value());
+    broker
+        .oracle
+        .alterations(new Oracle.LaneId(capture.name(), lane.index()))
+        .add(this, lane, seq, pos);
     afterNextCommit(() -> broker.describedSeq = Math.max(broker.describedSeq, seq));
     if (lane.lastReport() != null) {
       afterNextCommit(() -> broker.judge.endings().add(lane.lastReport()));

@@ -103,9 +103,17 @@ final class LaneLifecycle {
 
   /** A gap can hide from one lane the chunk that another has emitted. */
   static void agreeOnRows(LaneState lane, boolean inAnyLane) {
-    if (inAnyLane && lane.output.isStarted() && lane.placement.lanes() > 1) {
+    if (agreedRows(lane, inAnyLane) != lane.output.rows()) {
       lane.output.note(Rows.Fact.WRITTEN);
     }
+  }
+
+  /** What {@link #agreeOnRows} would make of them. */
+  static Rows agreedRows(LaneState lane, boolean inAnyLane) {
+    Rows own = lane.output.rows();
+    return inAnyLane && lane.output.isStarted() && lane.placement.lanes() > 1
+        ? own.after(Rows.Fact.WRITTEN)
+        : own;
   }
 
   static Optional<LaneCopy> copyOf(LaneState lane, long generation) {

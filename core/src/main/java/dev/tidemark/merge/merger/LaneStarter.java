@@ -4,6 +4,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Change.Origin;
 import java.util.List;
@@ -44,7 +45,10 @@ final class LaneStarter {
         && !(next.hasLanesOf(own)
             && (settings.equals(own.settings()) || own.placement().lanes() == 1))) {
       lane.freeze();
-      lane.setTable(new Capture(own.shape(), own.placement(), settings, List.of(), next.hashes()));
+      // Since the start was decided, DDL may have put a namesake in a column's place.
+      RowHashes hashes =
+          next.hashes() == null ? null : next.hashes().atSamePlaces(next.shape(), own.shape());
+      lane.setTable(new Capture(own.shape(), own.placement(), settings, List.of(), hashes));
     }
   }
 
@@ -55,13 +59,14 @@ final class LaneStarter {
     }
     LaneOutput output = lane.output;
     Capture next = start.capture();
-    boolean hasOwnRows = output.rows() != Rows.NONE;
-    LaneLifecycle.agreeOnRows(lane, start.written());
-    Optional<String> objection = output.obstacle().or(() -> schemaObjection(lane, next));
+    Optional<String> objection = output.obstacle().or(() -> schemaObjection(lane, start));
     if (objection.isPresent()) {
       lane.stop(objection.get());
       return;
     }
+    // A start that is turned down must not leave other lanes' rows to pass for this one's.
+    boolean hasOwnRows = output.rows() != Rows.NONE;
+    LaneLifecycle.agreeOnRows(lane, start.written());
     if (output.isStarted()) {
       lane.explain(causeOf(output.capture(), next));
     }
@@ -193,14 +198,15 @@ final class LaneStarter {
         .map(Fingerprint::acrossAGap);
   }
 
-  private static Optional<String> schemaObjection(LaneState lane, Capture next) {
+  private static Optional<String> schemaObjection(LaneState lane, Mark.Start start) {
     LaneOutput output = lane.output;
+    Capture next = start.capture();
     boolean stops =
         output.isStarted()
             && !output.isInherited()
             // A lane that has only paid a debt has its shape from a history that is lost.
             && !output.isOf(0)
-            && output.rows().mayHaveTable()
+            && LaneLifecycle.agreedRows(lane, start.written()).mayHaveTable()
             && next.settings().stopOnSchemaChange()
             && !lane.work().approved()
             && !next.shape().continues(output.capture().shape());

@@ -71,6 +71,16 @@ public record RowHashes(
     return fits ? Optional.of(withAxis(axis(shape))) : Optional.empty();
   }
 
+  /** For a shape of the same layout, whose columns may have other ids. */
+  public RowHashes atSamePlaces(Shape own, Shape other) {
+    return new RowHashes(
+        other.ids(places(own, lane)),
+        other.ids(places(own, verbatim)),
+        other.ids(places(own, axis)),
+        spellings,
+        dealt);
+  }
+
   RowHashes withAxis(List<Integer> other) {
     return new RowHashes(lane, verbatim, other, spellings, dealt);
   }
