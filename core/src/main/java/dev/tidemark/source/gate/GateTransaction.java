@@ -189,6 +189,11 @@ final class GateTransaction {
       boolean owed =
           history.steps().isEmpty()
               && stored.former(gate.name()).filter(one -> one.purgeBelow() != 0).isPresent();
+      if (history.steps().isEmpty()
+          && stored.endsAnothersSearch(relation, gate.name())
+          && !records.contains(stored.unfoundTable())) {
+        records.addFirst(stored.unfoundTable());
+      }
       Step origin = Step.origin(open.contains(relation), born.contains(relation));
       records.add(
           history.next(

@@ -129,12 +129,31 @@ public final class GateView {
 
   /** The restricted tables of an earlier epoch that nobody has looked for in this one. */
   public List<GateHistory> unclaimed() {
-    return former.values().stream()
-        .filter(history -> {
-          Gate gate = history.latest();
-          return gate != null && gate.shut() && !gate.denied().isEmpty();
-        })
-        .toList();
+    return former.values().stream().filter(GateView::isUnclaimed).toList();
+  }
+
+  /**
+   * The record of a restricted table that may have any name. It stays {@link #unclaimed} until
+   * every table has a gate.
+   */
+  GateHistory unfoundTable() {
+    TableName none = new TableName("", "");
+    Gate shut = new Gate(none, List.of(), List.of(new Cell(1, "", State.DENIED)), false, 1);
+    return former(none)
+        .orElse(GateHistory.blank(0, none))
+        .next(0, List.of(new GateHistory.Step(0, shut)), 0);
+  }
+
+  /** Whether this relation's first gate would end the search for one that has left the name. */
+  boolean endsAnothersSearch(long relation, TableName name) {
+    return former(name)
+        .filter(last -> last.formerRelation() != relation && isUnclaimed(last))
+        .isPresent();
+  }
+
+  private static boolean isUnclaimed(GateHistory history) {
+    Gate gate = history.latest();
+    return gate != null && gate.shut() && !gate.denied().isEmpty();
   }
 
   boolean deniesAny() {

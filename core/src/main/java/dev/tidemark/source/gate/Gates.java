@@ -1,7 +1,6 @@
 package dev.tidemark.source.gate;
 
 import dev.tidemark.model.table.Gate;
-import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Set;
@@ -38,11 +37,7 @@ public record Gates(ColumnLists lists, Predicate<TableName> included, GateStore 
    * restricted table that nobody finds, so tables are doubted until each has a gate again.
    */
   public void noteLoss() {
-    TableName none = new TableName("", "");
-    List<Gate.Cell> secret = List.of(new Gate.Cell(1, "", Gate.State.DENIED));
-    Gate shut = new Gate(none, List.of(), secret, false, 1);
-    GateHistory last = latest().view().former(none).orElse(GateHistory.blank(0, none));
-    if (!store.reviseGates(List.of(last.next(0, List.of(new GateHistory.Step(0, shut)), 0)))) {
+    if (!store.reviseGates(List.of(latest().view().unfoundTable()))) {
       throw new GatesChangedException();
     }
   }

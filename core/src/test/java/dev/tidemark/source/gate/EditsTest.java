@@ -68,7 +68,7 @@ class EditsTest {
     log.stored.forgetRelations();
 
     assertThat(log.create(table(8, "backup 1:id 2:old")).refusal()).isNotNull();
-    log.edit(table(9, "cards 1:id 2:pan"), 1);
+    log.edit(table(7, "cards 1:id 2:pan"), 1);
     assertThat(log.create(table(10, "later 1:id")).refusal()).isNull();
   }
 }

@@ -51,14 +51,14 @@ final class EndedGates {
   }
 
   void step(GateRules rules, Set<Long> existing, LongPredicate routed) {
-    droppedBelow
-        .keySet()
-        .removeIf(relation -> existing.contains(relation) || rules.view().gate(relation) == null);
+    Set<Long> dropped = new HashSet<>();
     markPos = 0;
     List<GateHistory> revised = new ArrayList<>();
     for (GateHistory gone : rules.view().histories()) {
-      Gate last = gone.latest();
+      // A sight ends as a gate does, as a restore can undo its table's drop too.
+      Gate last = gone.sighted() == null ? gone.latest() : gone.sighted();
       if (last != null && !existing.contains(gone.relation())) {
+        dropped.add(gone.relation());
         end(rules, gone, last, routed)
             .ifPresent(record -> {
               if (last.cells().stream().anyMatch(cell -> cell.state() == Gate.State.UNLISTED)) {
@@ -66,12 +66,11 @@ final class EndedGates {
               }
               revised.add(record);
             });
-      } else if (gone.sighted() != null && !existing.contains(gone.relation())) {
-        revised.add(gone.next(0, List.of(), 0));
       } else if (gone.unproved() && last != null && hasPassedTheUpgrade()) {
         revised.add(gone.next(gone.boot(), gone.steps(), gone.purgeBelow()).withUnproved(false));
       }
     }
+    droppedBelow.keySet().retainAll(dropped);
     rules.view().gatedRoots().forEach(root -> revised.add(root.next(0, List.of(), 0)));
     revised.addAll(forgotten(rules));
     passedPos = relayedPos.getAsLong();

@@ -102,6 +102,20 @@ class EndedGatesTest {
     assertThat(log.write(later)).isEqualTo("id note");
   }
 
+  @Test
+  void aSightOutlastsADropThatIsUndoneBeforeTheRelayHasBegun() {
+    log.configure(Map.of("cards", Set.of("pan"), "days", Set.of("pan")));
+    log.reviseGates(log.all().latest().sights(List.of(table(8, "days 1:id 2:pan"))));
+    EndedGates early = new EndedGates(log, () -> ++log.pos, () -> 0);
+    early.step(log.all().latest(), Set.of(7L), _ -> false);
+    early.step(log.all().latest(), Set.of(7L), _ -> false);
+    TableColumns restored = table(8, "days 1:id 2:old 3:pan");
+
+    log.start(restored);
+
+    assertThat(log.write(restored)).matches("id|refused.*");
+  }
+
   private TableColumns sightPartition() {
     log.configure(Map.of("cards", Set.of("pan"), "days", Set.of("pan")));
     TableColumns first = table(8, "days_1<days 1:id 2:note 3:pan");
