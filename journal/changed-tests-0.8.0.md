@@ -70,3 +70,11 @@ Most cases ran once, at 5f557cd1, with one broker, on an overloaded machine.
 | A lossless failover in the scan of a keyless table, with the standby 62 MB behind, and `status --wait-live` begun before and during that lag | Both commands exited 0, and `verify` found 152,000 exact rows. No row had been emitted by the failover. |
 | Records of 25 and 50 MB in `early`, `json` and `debezium`, and their rows in `arrow` | A stock kcat read them all. |
 | A table included again on one of two nodes, under 100 inserts a second, with that node killed three times just after the start | Exact rows. Events were missing only within the announced gaps. No relay was seen to begin between a start and its report, so that window rests on `DealsTest`. |
+
+## Changed in the last sweeps, and not yet checked by another
+
+| change | why |
+|---|---|
+| `Migrations` commits a transaction that has only written to an unpublished table. | It had changed the rows and recorded no truth, so a right first copy was off by those rows. No oracle changed. |
+| `Retellings` keeps equal schema records that one owner tells. | A transaction can drop a column, add a namesake and drop that. The second drop passed for a successor's repetition, in the oracle and in the simulated topic. |
+| In `EditsTest.aTableThatIsBornBeforeTheRestrictedOnesHaveBeenLookedAtWaits`, the restricted table keeps its relation. | A namesake stood in for it, and [must no longer end the search](bugs/gates-forgotten-too-soon.md). Both assertions are as they were. |
