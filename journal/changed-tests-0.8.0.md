@@ -78,3 +78,60 @@ Most cases ran once, at 5f557cd1, with one broker, on an overloaded machine.
 | `Migrations` commits a transaction that has only written to an unpublished table. | It had changed the rows and recorded no truth, so a right first copy was off by those rows. No oracle changed. |
 | `Retellings` keeps equal schema records that one owner tells. | A transaction can drop a column, add a namesake and drop that. The second drop passed for a successor's repetition, in the oracle and in the simulated topic. |
 | In `EditsTest.aTableThatIsBornBeforeTheRestrictedOnesHaveBeenLookedAtWaits`, the restricted table keeps its relation. | A namesake stood in for it, and [must no longer end the search](bugs/gates-forgotten-too-soon.md). Both assertions are as they were. |
+
+## The second review
+
+Another reviewer (a model) that wrote none of the code read the changes to existing tests, oracles and checker rules from e31986b8 to 1e702d72. It planted no fault.
+Most only follow a new argument, package or name, and are as strict. These are the others.
+
+| change | verdict |
+|---|---|
+| The simulator lets a live lane be repaired after a rewrite | **Wider.** It held for any table that had ever been copied by page. It is now narrowed to one that has a lane which is not live. |
+| An emptying delete of an altered lane is matched by its key alone | **Wider.** Any `before` passed. It must now be a row that the lane has emitted. |
+| Rows may lie below `first_seq` while a lane deletes from its `fresh_seq` on | **Wider,** as the manual allows after a fresh copy. It is now narrowed to tables that have had one. |
+| `Oracle.Share.SOME_COPIES`, and `RowRules` in a copy by page | Weaker by design, only while the lane reports `by_page`. A surplus and a negative count still fail at once. A shortfall fails once the table is live, so a repair that comes first hides it. Accepted. |
+| The digest of an altered lane is the sum of its records | Accepted. The rows themselves are still compared with the source's. |
+| `KeyedSink` lets a `before` differ across an alteration | Accepted. The counts still check that row. |
+| `Timeline` counts no copy where a lane's alterations rise and its state stays | Accepted. A whole copy between the same two reports would go uncounted. |
+| A keyed delete that empties a lane may find nothing after a truncate | Wider, and harmless to a sink. Accepted. |
+| `Followers.blanked` | Accepted. It moves only the point at which a lost shard's lanes stopped answering, to the last report that shows them. |
+| `FamilyOracle` under `"ignore"` | Stricter. The excuse for renames across a lost history is gone, and a move may not delete unasked. That new rule does not hold after any lost history, or for a rejoining table that never stopped. |
+| `Setup` draws more large tables, and fewer of them keyed | No excuse, but seeds now stand for other runs. |
+| `TieIT` and `LongScanIT` hide the pages | As strict for the scan, with every assertion kept. A new test of `TieIT` demands exact rows by page. |
+| `ScanSourceTest` takes `false` for an error | As strict, but for the error's text. |
+| `UndecodableLogIT`, `LargeWritesIT`, `SourceLimitsIT` | Stricter. The replaced slot and the last spare are still tested. |
+| `RegrantsIT` no longer demands a restart of the relay | As strict for rows. As before, it does not see a row that a tail delivers just before it fails. |
+| Tests that count `pg_publication_tables` take distinct names | Slightly weaker: a table in two spares would pass. |
+| 11 cases of overlapping DDL skip on servers that lock more, such as 15.20 | Accepted, as the overlap cannot happen there. Those cases need another version in CI. |
+| `BillingMirrorIT` and `MirrorTableIT` went with their program | **Weaker** in two places. No test of the mirror has a restore whose positions fall, or a table that has had 1,600 columns. The example followed the latter, and the mirror asks for an operator. |
+
+What the first review left open:
+
+| case | now |
+|---|---|
+| A `TRUNCATE` just before an ignored drop | The manual names it. |
+| `OverwrittenKeysTest` | Such a table gets a fresh copy at the upgrade, and an ignored one needs consent. Closed. |
+| Null values in compacted topics | `FreshIdsIT` runs the real cleaner with a consumer that goes by them alone. Closed. |
+| The excuse for renames under `"ignore"` | Gone from `FamilyOracle`. In `Oracle` it now needs a restart of the source too. |
+| A partitioned copy, and `therapy_sessions` | `WorkingCopiesIT` has both. Closed. |
+| `SinkAuditTest`'s returns | **Still open.** `verify` does not find rows that an earlier release doubled. |
+| A namesake's passing rows in a topic of 0.7.0; a stopped table that is truncated and dropped; a failover at a table's birth | **Still open.** A search of the tests' names found none for these. |
+| One loss excuses its whole shard's `debezium` tables | **Still as wide.** |
+
+### The same day's fixes, on real processes
+
+Each ran once unless said, on three cores of a machine with a load of 50 to 140.
+
+| tried | result |
+|---|---|
+| A first start with 2,000 tables on 17, alternating with 0.7.0 | 41.9 and 44.8 s, against 44.7 and 48.0 s. An earlier pair took 148 and 37 s, but its first run shared the cores with two other trials. |
+| The backend's CPU there in ms, 0.8.0 against 0.7.0 | A first `UPDATE` 0.29 and 0.28, a later one 0.08 and 0.13, `CREATE TABLE` 16 and 20, `ALTER` 10.6 and 9.9, `DROP` 5.8 and 4.9. No difference stands out from the noise. |
+| A dump and a restore of those | The schema's dump took 0.8 s against 0.5, and the restore 6.3 s against 4.7, with no error. |
+| An upgrade of those from 0.7.0 under 200 updates a second | Every table had its publication after 93 s. No gap, no writer was seen to wait, and `verify` was exact. |
+| **The statements that `destroy` prints** for a role that is no superuser | They dropped all those publications in one transaction. With stock locks, such a loop passed at 6,000 and **failed at 8,000.** It now commits as it goes where there are that many. |
+| **`CREATE TABLE AS`** | [Five ways leaked, and three were held back wrongly.](working-copies.md#what-a-trial-on-real-processes-changed) All are fixed but the copy by way of a temporary table. |
+| 250 and 1,000 tables in one transaction, plain, by `LIKE` and by a query | 13 to 21 ms of CPU each, and no more with the number. |
+| A compacted table in two lanes on three brokers, under writes, with 12 kills of nodes and 3 of brokers | The cleaner, with a map of 39,000 keys, left 149,673 of 359,372 changes and their null values. A late consumer that goes by null values alone had the source's 118,218 rows. |
+| Unsendable and undecodable commits at random, some of them both, with the relay killed four or five times, on 14 and 18 | Of 218 commits only the undecodable ones lacked events, each within an announced gap. None came twice, and `verify` was exact. |
+
+With the three narrowed excuses, seeds 0 to 3,199 failed twice, at 2051 and 2112, by other rules.

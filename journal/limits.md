@@ -103,7 +103,7 @@ It accepted a case if no fix can close all of it, though one might narrow it. It
 | Over 32 open migrations beside a reserve that is too young | Accepted | A transaction that is older than a publication cannot be read by it before 18, and nothing can be made before the upgrade or the new setting. The window could end with the last such transaction, and not only when the slot passes. |
 | Beside an unsendable change: a younger table, before 18 | Accepted | One transaction can make more tables than any publications that were made beforehand, and one of them can be the failing one. To name the spares that lack the failing table too would save most such tables. |
 | The same: a table that had no single at the time | Accepted | The decoder goes by the catalog of that time. The check added the test of exact rows, which was missing. |
-| The same: a partition on 14 | **Rejected** | A reading for each partition is safe, and their rows can be merged by position. It costs only time, and so does the repair of every partition that it would save. |
+| The same: a partition on 14 | **Rejected** | A reading for each partition is safe, but does not scale: one that passed a row of 540 MB took 2.3 to 3.2 s on a busy machine, so 2,000 would stop all tables for over an hour and could cost the slot. That rules out only this fix. Version 14 locks no publication, so each partition could join one for each bit of its number, and a dozen readings would save all but a failing one. Or one reading could name them all, and be repeated if a publication changed meanwhile. Neither was tried. |
 | The same: over 200 younger tables on 18 | **Rejected** | Readings of 200 names each keep the server's log linear. No test shows exact rows either. |
 | An undecodable transaction has made, renamed, reshaped or granted the table | **Rejected** | The two histories are alike only because the trigger keeps its message nowhere else. A copy in the database commits with the DDL and can be read by a query, as the ledger's receipts are. |
 | The role has lost a right since `restart_lsn`, or the pipeline excludes something | **Rejected** | Now one `REVOKE`, even a readable one, or one pattern in `source.exclude` costs every table all later commits. That copy would show whether the lost transaction had any DDL, and on which tables. This overturns the first check, which took the triggers as they are. |
