@@ -31,6 +31,9 @@ final class Excuses {
   /** The tables whose parked records an operator has given up. */
   final Spells givenUp;
 
+  /** The tables whose lanes are all live, so that a rewrite can meet no copy by page. */
+  private final Set<TableName> whole = new HashSet<>();
+
   /** Those that have been copied afresh, as they had failed for what Kafka has lost or refused. */
   final Spells damaged;
 
@@ -180,6 +183,10 @@ final class Excuses {
     damaged.begin(table);
     freshMicros.put(table, database.micros());
     freshBases.computeIfAbsent(table, _ -> new HashSet<>()).add(base);
+  }
+
+  boolean hasBeenCopiedAfresh(TableName table) {
+    return freshMicros.containsKey(table);
   }
 
   /** Whether an operator's command has chosen this very number for the table. */
@@ -349,7 +356,7 @@ final class Excuses {
     return mayBeRestored(table)
         || isInterrupted(table)
         || isRecent(table, askedMicros)
-        || isRecent(table, database.rewrittenMicros)
+        || (isRecent(table, database.rewrittenMicros) && !whole.contains(table.table()))
         || (!canTruncate && isRecent(table, database.truncatedMicros));
   }
 
@@ -392,6 +399,7 @@ final class Excuses {
     Oracle.LaneId id = new Oracle.LaneId(table, lane.lane());
     if (lane.state() != TableState.LIVE) {
       live.remove(id);
+      whole.remove(table);
       return;
     }
     live.put(id, new Live(lane.generation(), commitMicros));
@@ -403,6 +411,7 @@ final class Excuses {
       }
       micros = Math.min(micros, other.micros);
     }
+    whole.add(table);
     settledMicros.put(table, micros);
     givenUp.settled(table, micros);
     damaged.settled(table, micros);

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -103,7 +104,10 @@ final class Oracle implements Judge {
      */
     private Slice held(Map<Slice, Long> counts, OutputRow delete) {
       Slice image = delete.before();
-      boolean mayBeOlder = isAltered && LabelOracle.isEmptying(delete.origin());
+      boolean mayBeOlder =
+          isAltered
+              && LabelOracle.isEmptying(delete.origin())
+              && records.stream().anyMatch(sent -> Objects.equals(image, sent.row().after()));
       if (image == null
           || counts.containsKey(image)
           || !(mayBeOlder || image.text().contains("{\""))) {
@@ -455,7 +459,9 @@ final class Oracle implements Judge {
           && !lane.doubted()
           // DDL has interrupted the deletes of a fresh copy, which count afresh as they begin
           // again.
-          && !(lane.retracting() && lane.freshSeq() == lane.firstSeq())
+          && !(lane.retracting()
+              && lane.freshSeq() == lane.firstSeq()
+              && excuses.hasBeenCopiedAfresh(id.table()))
           && !afresh) {
         require(mirror.counts.isEmpty(), "rows are left below first_seq: %s", lane);
       }
