@@ -34,6 +34,8 @@ An image goes by places, so a reader must know where they change. A column that 
 - A key with other names is another Kafka key, so the old ones are deleted.
 - An edit of the exclusions still deletes each row, as that is what takes an excluded value out of a sink.
 - After a new type, a repair's `before` has NULL there, as the old value does not fit the record's schema. A Flink job that takes each `before` back then counts the column twice, so the manual's job goes by key.
+  Without that, `numeric(12,2)` to `numeric(14,4)` gave a sum of 104.75 for 52.25; the other 24 tables were right in the columns that the job sums.
+  A fix would keep each old value that the new type can write, as from a decimal of a smaller scale or into `text`. The column would be renamed to itself, so that older records are still read by their own type. The checker would have to learn that such a `before` has other bytes than the row had. It is not built.
 
 ## Tests
 
