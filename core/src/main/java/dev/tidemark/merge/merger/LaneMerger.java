@@ -65,14 +65,17 @@ final class LaneMerger {
     }
   }
 
-  /** Puts back into the windows a change that was merged before the lane's state was saved. */
+  /**
+   * Puts back into the windows a change that was merged before the lane's state was saved. Every
+   * chunk has seen the transaction that began the generation. Any later change fits the copy, even
+   * in an earlier layout, or it would have ended the generation.
+   */
   static void restore(LaneState lane, Row change) {
     Entry.Row row = change.entry();
     LaneCopy copy = lane.copy();
     if (copy != null
         && copy.capture().shape().relation() == row.relation()
-        && copy.capture().shape().layout() == row.layout()
-        && lane.shard.pos() >= copy.generation()) {
+        && lane.shard.pos() > copy.generation()) {
       Half before = half(lane, copy, change.before(), row.pages().before());
       Half after = half(lane, copy, change.after(), row.pages().after());
       if (before != null && !before.covered()) {

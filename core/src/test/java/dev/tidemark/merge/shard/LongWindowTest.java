@@ -83,6 +83,22 @@ class LongWindowTest {
   }
 
   @Test
+  void aSuccessorRefillsTheChangesFromBeforeANewEmptyColumn() {
+    shard.windowStore.refusing = true;
+    insert(0, ROWS);
+    Column empty =
+        new Column("note", "bigint", Column.Kind.INTEGER, Column.Order.NUMBER, true, List.of());
+    shard.alter(new Shape(PLACEMENT.table(), 1, 3, List.of(COLUMN, empty), List.of(), List.of()));
+    shard.settle();
+    shard.finish();
+
+    shard.takeOver();
+    fold(0, STRETCHES);
+
+    assertEveryRowOnce();
+  }
+
+  @Test
   void aLostArchiveFailsTheTableAndGivesNoWrongRow() {
     insert(0, ROWS);
     shard.windowStore.blocks.clear();
