@@ -71,7 +71,9 @@ Most cases ran once, at 5f557cd1, with one broker, on an overloaded machine.
 | Records of 25 and 50 MB in `early`, `json` and `debezium`, and their rows in `arrow` | A stock kcat read them all. |
 | A table included again on one of two nodes, under 100 inserts a second, with that node killed three times just after the start | Exact rows. Events were missing only within the announced gaps. No relay was seen to begin between a start and its report, so that window rests on `DealsTest`. |
 
-## Changed in the last sweeps, and not yet checked by another
+## Changed in the last sweeps
+
+The second reviewer accepted these three. The first two mend the simulator and excuse nothing. The third no longer shows when the wait ends after a dump has changed the ids.
 
 | change | why |
 |---|---|
@@ -133,5 +135,6 @@ Each ran once unless said, on three cores of a machine with a load of 50 to 140.
 | 250 and 1,000 tables in one transaction, plain, by `LIKE` and by a query | 13 to 21 ms of CPU each, and no more with the number. |
 | A compacted table in two lanes on three brokers, under writes, with 12 kills of nodes and 3 of brokers | The cleaner, with a map of 39,000 keys, left 149,673 of 359,372 changes and their null values. A late consumer that goes by null values alone had the source's 118,218 rows. |
 | Unsendable and undecodable commits at random, some of them both, with the relay killed four or five times, on 14 and 18 | Of 218 commits only the undecodable ones lacked events, each within an announced gap. None came twice, and `verify` was exact. |
+| The outside recorded run, without kept tables, in a pipeline that asks for compaction, with 11 faults of nodes and brokers | The record of 98,447 records held. That run compacts no table. An earlier one also made tables again without their keys, and its only two findings were one such table's documented stop. |
 
 With the three narrowed excuses, seeds 0 to 3,199 failed twice, at 2051 and 2112, by other rules.
