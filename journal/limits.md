@@ -89,7 +89,7 @@ Both of those tests now pass, the first as `anUndecodableCommitCostsNoLaterCommi
 |---|---|---|
 | The lost transaction made, renamed, reshaped or granted the table. | An event needs its table's key, column ids and grants as they stood. Only the lost message had them, as the server's own description has none. Take two histories in which that transaction gives a new table different keys, and a later one drops the table: the readable log and the catalog are alike. Where no later DDL follows, the present catalog would serve. To know that takes a second reading of the whole backlog, and each relay could find another answer. **That was not built, and is not shown impossible.** | `LaterCommitsIT.tablesThatAnUndecodableTransactionRenamesOrReshapesHaveAGapAndEndExact` |
 | The role has lost a right since the slot's `restart_lsn`. | This is the accepted case of a pipeline that excludes something. The lost transaction may hold the `REVOKE`, and a later `GRANT` wipes its trace from the catalog. | `UndecodableLogIT.noLaterCommitPassesIfAnUndecodableOneMayHaveTakenARight` |
-| A sound commit lies between two failing ones, on 15 or later, and nobody has `pg_read_all_stats`. | A stream does not say which commit failed, so two look alike. A copy of the slot could tell them apart, if a slot is free. | `LaterCommitsIT.whatASearchMissesBetweenUndecodableTransactionsLiesInTheGap` |
+| A sound commit lies between two failing ones, on 15 or later, and nobody has `pg_read_all_stats`. | A stream does not say which commit failed, so two look alike. A copy of the slot now tells them apart, so this is left only where no slot is free. [To do without one](bugs/undecodable-commit-took-later-ones.md) was not built, and is not shown impossible. | `LaterCommitsIT.whatASearchMissesBetweenUndecodableTransactionsLiesInTheGap` |
 | It follows over 32 failures in a row, and precedes another. | Each failure costs three streams, which read the log from `restart_lsn`. After a move to another tablespace every unread commit fails, so one by one all output would stand still for a time that grows with the square of the backlog. This is ruled out by its harm, and not by logic. | The same test, which has such a run. |
 | A `GRANT` is prepared, and its table has DDL or the relay restarts before its commit. | No trigger runs at that commit. [Its description may then be outdated](bugs/gap-outlasted-a-grant.md), and to believe it could leak. | `RegrantsIT.aGrantDoesNotUndoARevokeThatCommitsBeforeIt`, `LaterCommitsIT.aPreparedGrantThatDdlOvertakesLeavesAGapAndExactRows` |
 

@@ -21,7 +21,8 @@
 | way | verdict |
 |---|---|
 | A search with streams: does the first commit from here fail? | Built, for where the server does not tell, and after 32 failures in a row. It needs no right. But two failing commits look alike to it, so it can step over sound ones between them. Its test, with 20,000 failing commits, takes under 5 s. |
-| `pg_logical_slot_peek_binary_changes` with `upto_lsn` | Exact, but it begins at the confirmed position, so a second failure needs a copy of the slot. That takes a free slot, and an error drops a temporary one. Not built. |
+| `pg_logical_slot_peek_binary_changes` with `upto_lsn`, on a copy of the slot | Built, for where the statistics are hidden (`SlotCopies`). A query stops after the first record that ends at or beyond `upto_lsn`, so the highest one that passes is exactly `sent_lsn`. Five sound commits among ten failing ones all come, where the search with streams missed two. It takes one free slot, and without one that search is left. |
+| The same on the slot itself, once the last failure's mark is confirmed | Not built. It needs no second slot, but the relay confirms a commit only when a later one is in the journal, so that a successor meets the last one again. The commit before a failure has no later one, and two failures in a row have none between them. So the tail would have to make commits up, with a transaction id that a gap's barrier goes by. A relay that only compares the log after a restart confirms nothing at all. |
 | `pg_replication_slot_advance` | It needs the same place, and would give up commits that Kafka does not have yet. |
 
 **What is left** is argued in [the limits](../limits.md#after-an-undecodable-transaction). A table that the lost transaction renames, and that later DDL gives its name back, has its events under that name throughout.

@@ -103,7 +103,7 @@ class LaterCommitsIT {
     }
   }
 
-  /** After a long run of failures the relay searches, as it does if it may see no statistics. */
+  /** After a long run of failures the relay no longer places each one, but searches. */
   @Test
   void whatASearchMissesBetweenUndecodableTransactionsLiesInTheGap() {
     for (int n = 0; n < 60; n++) {

@@ -89,21 +89,9 @@ class UndecodableLogIT {
     assertThat(story(readAtTheThirdTry(database.source()))).containsExactly("lost", "2");
   }
 
-  /** A table in a tablespace of its own can still be decoded. */
   @Test
   void commitsBetweenUndecodableOnesAreDeliveredAlikeByEveryTail() throws IOException {
-    database.execute("ALTER TABLE t SET TABLESPACE " + newTablespace("own"));
-    List<String> expected = new ArrayList<>();
-    for (int n = 1; n <= 12; n++) {
-      for (int lost = 0; lost <= n % 3; lost++) {
-        Client writer = database.client().execute("BEGIN", "INSERT INTO imports VALUES ('lost')");
-        // Then the commit record follows the header of a segment.
-        writer.execute(n % 4 == 0 ? "SELECT pg_switch_wal()" : "SELECT 1", "COMMIT").close();
-      }
-      database.execute("INSERT INTO t VALUES (%d)".formatted(n));
-      expected.addAll(List.of("lost", String.valueOf(n)));
-    }
-    moveTheDatabase();
+    List<String> expected = commitBetweenUndecodableOnes(12);
 
     List<LogRecorder.Commit> first = readAtTheThirdTry(database.source());
 
@@ -124,18 +112,29 @@ class UndecodableLogIT {
   }
 
   @Test
-  void anUndecodableCommitIsFoundWithoutTheServersStatistics() throws IOException {
-    Administrator administrator = new Administrator(database);
-    database.disconnect();
-    administrator.setUp();
-    database.execute(
-        Names.of(database.name)
-            .sql("ALTER FUNCTION @name@.decoded_until OWNER TO " + administrator.role()),
-        "INSERT INTO t VALUES (1)");
+  void commitsBetweenUndecodableOnesAreFoundWithoutStatisticsByOneFreeSlot() throws IOException {
+    Source source = withoutStatistics();
+    List<String> expected = commitBetweenUndecodableOnes(5);
+    takeAllSlotsBut(1);
+
+    List<LogRecorder.Commit> blind = readAtTheThirdTry(source);
+
+    assertThat(story(blind)).isEqualTo(expected);
+    assertThat(readAtTheThirdTry(database.source()))
+        .startsWith(blind.toArray(LogRecorder.Commit[]::new));
+    assertThat(database.query("SELECT count(*) FROM pg_replication_slots WHERE plugin <> ''"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void anUndecodableCommitIsFoundWithoutStatisticsOrAFreeSlot() throws IOException {
+    Source source = withoutStatistics();
+    database.execute("INSERT INTO t VALUES (1)");
     moveTheDatabase();
     database.execute("INSERT INTO t VALUES (2)");
+    takeAllSlotsBut(0);
 
-    assertThat(story(readAtTheThirdTry(administrator.source()))).containsExactly("lost", "2");
+    assertThat(story(readAtTheThirdTry(source))).containsExactly("lost", "2");
   }
 
   @Test
@@ -178,6 +177,47 @@ class UndecodableLogIT {
     database.route(database.session());
     database.execute("INSERT INTO t VALUES (3)");
     assertThat(LogRecorder.readable(database.replay(shape), 1)).isEqualTo(Map.of(List.of("3"), 1L));
+  }
+
+  /** Returns their story. A table in a tablespace of its own can still be decoded. */
+  private List<String> commitBetweenUndecodableOnes(int count) throws IOException {
+    database.execute("ALTER TABLE t SET TABLESPACE " + newTablespace("own"));
+    List<String> expected = new ArrayList<>();
+    for (int n = 1; n <= count; n++) {
+      for (int lost = 0; lost <= n % 3; lost++) {
+        Client writer = database.client().execute("BEGIN", "INSERT INTO imports VALUES ('lost')");
+        // Then the commit record follows the header of a segment.
+        writer.execute(n % 4 == 0 ? "SELECT pg_switch_wal()" : "SELECT 1", "COMMIT").close();
+      }
+      database.execute("INSERT INTO t VALUES (%d)".formatted(n));
+      expected.addAll(List.of("lost", String.valueOf(n)));
+    }
+    moveTheDatabase();
+    return expected;
+  }
+
+  /** Neither its role nor its administrator may see how far a WAL sender has come. */
+  private Source withoutStatistics() {
+    Administrator administrator = new Administrator(database);
+    database.disconnect();
+    administrator.setUp();
+    database.execute(
+        Names.of(database.name)
+            .sql("ALTER FUNCTION @name@.decoded_until OWNER TO " + administrator.role()));
+    return administrator.source();
+  }
+
+  /** Until the test ends. */
+  private void takeAllSlotsBut(int free) {
+    database
+        .client()
+        .execute(
+            """
+            SELECT pg_create_physical_replication_slot('taken_' || n, temporary => true)
+            FROM generate_series((SELECT count(*) FROM pg_replication_slots) + 1,
+                                 current_setting('max_replication_slots')::int - %d) n
+            """
+                .formatted(free));
   }
 
   /** The server can then decode no earlier change in the database's former tablespace. */

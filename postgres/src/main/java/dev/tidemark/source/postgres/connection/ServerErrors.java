@@ -42,6 +42,11 @@ public final class ServerErrors {
     return state(error).startsWith("57");
   }
 
+  /** Whether no slot is free, or this version cannot copy one that standbys follow. */
+  public static boolean refusesSlot(SourceException error) {
+    return Set.of("53400", "0A000").contains(state(error));
+  }
+
   public static boolean isBadText(SourceException error) {
     return Set.of("22021", "22P05").contains(state(error));
   }

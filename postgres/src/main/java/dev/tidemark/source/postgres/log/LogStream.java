@@ -58,6 +58,7 @@ final class LogStream implements AutoCloseable {
   private final LogText text;
   private final long senderPid;
   private final long start;
+  private final String publications;
   private final Wire wire;
   private final ReadPause pause = new ReadPause();
   private final Silence silence;
@@ -78,6 +79,7 @@ final class LogStream implements AutoCloseable {
       Decoders decoders) {
     this.database = database;
     this.start = start;
+    this.publications = publications;
     silence = new Silence(database, connect);
     shutdownWatch = new ShutdownWatch(database);
     senderPid = database.number("SELECT pg_backend_pid()");
@@ -110,6 +112,10 @@ final class LogStream implements AutoCloseable {
 
   long senderPid() {
     return senderPid;
+  }
+
+  String publications() {
+    return publications;
   }
 
   LogDecoder decoder() {

@@ -121,7 +121,8 @@ public final class PostgresTail implements LogTail {
     rights = new RightsWatch(beside, names, gates, receipts);
     Messages messages =
         new Messages(names, secrets, secretWatch, marks, receipts, guard, publications);
-    undecoded = new UndecodedCommits(beside, names, gates, options, guard);
+    undecoded =
+        new UndecodedCommits(beside, new SlotCopies(connect, names), names, gates, options, guard);
     decoders =
         (wire, text, after) ->
             new LogDecoder(

@@ -2,10 +2,13 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.LogGates;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.ServerErrors;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -32,7 +35,11 @@ final class UndecodedCommits {
    */
   private static final int INTO_COMMIT_BYTES = 41;
 
+  /** Records begin at multiples of this. */
+  private static final int ALIGNMENT_BYTES = 8;
+
   private final Database database;
+  private final SlotCopies copies;
   private final Names names;
   private final LogGates gates;
   private final SourceOptions options;
@@ -43,8 +50,14 @@ final class UndecodedCommits {
 
   /** {@code guard} is that of the event triggers when the tail opened. */
   UndecodedCommits(
-      Database database, Names names, LogGates gates, SourceOptions options, String guard) {
+      Database database,
+      SlotCopies copies,
+      Names names,
+      LogGates gates,
+      SourceOptions options,
+      String guard) {
     this.database = database;
+    this.copies = copies;
     this.names = names;
     this.gates = gates;
     this.options = options;
@@ -71,10 +84,11 @@ final class UndecodedCommits {
   long passOver(LogStream failed, LongFunction<LogStream> reopen) {
     long above = untold == null ? failed.pos() : untold.above();
     long endPos = database.number("SELECT pg_current_wal_flush_lsn() - '0/0'");
-    OptionalLong exact = ++inARow > MOST_ONE_BY_ONE ? OptionalLong.empty() : insideCommit(failed);
-    long next =
-        exact.orElseGet(
-            () -> search(failed.pos(), pos -> pos < endPos && fails(reopen.apply(pos), endPos)));
+    OptionalLong exact =
+        ++inARow > MOST_ONE_BY_ONE ? OptionalLong.empty() : insideCommit(failed, endPos);
+    // Two failing commits look alike to streams, so these can miss sound ones between them.
+    LongPredicate failsFirst = pos -> pos < endPos && fails(reopen.apply(pos), endPos);
+    long next = exact.orElseGet(() -> search(failed.pos(), INTO_COMMIT_BYTES, failsFirst));
     if (exact.isEmpty()) {
       // An operator's marks may lie between two failing commits.
       var _ = database.find(names.sql("SELECT @name@.request('{}', ?)"), next);
@@ -97,7 +111,7 @@ final class UndecodedCommits {
   }
 
   /** A position inside the commit record at which the stream has failed, if the server tells. */
-  private OptionalLong insideCommit(LogStream failed) {
+  private OptionalLong insideCommit(LogStream failed, long endPos) {
     if (failed.decoder().isInTransaction()) {
       return OptionalLong.of(failed.decoder().beginPos());
     }
@@ -108,26 +122,46 @@ final class UndecodedCommits {
         SELECT coalesce(@name@.decoded_until(pid), (sent_lsn - '0/0')::bigint)
         FROM pg_stat_replication WHERE pid = ?::int
         """;
-    return database.find(names.sql(question), failed.senderPid()).stream()
-        .mapToLong(pos -> Long.parseLong(pos) + INTO_COMMIT_BYTES)
+    return database
+        .find(names.sql(question), failed.senderPid())
+        .map(Long::valueOf)
+        .or(() -> decodedUntil(failed, endPos))
+        .stream()
+        .mapToLong(pos -> pos + INTO_COMMIT_BYTES)
         .filter(pos -> pos > failed.pos())
         .findFirst();
   }
 
-  /**
-   * Returns a start that lies inside a failing commit, and from which the first one is decoded.
-   * Sound commits between two failing ones can be missed.
-   */
-  private static long search(long failingPos, LongPredicate fails) {
-    long low = failingPos;
-    long high = low + INTO_COMMIT_BYTES;
-    while (fails.test(high)) {
-      low = high;
-      high += high - failingPos;
+  /** The same position as the server's statistics give. It takes no right, but a free slot. */
+  private Optional<Long> decodedUntil(LogStream failed, long endPos) {
+    long start = failed.pos();
+    LongPredicate decodes =
+        end -> end <= endPos && copies.decodes(start, end, failed.publications());
+    try {
+      long failing = search(start - start % ALIGNMENT_BYTES, ALIGNMENT_BYTES, decodes);
+      return failing <= endPos ? Optional.of(failing - ALIGNMENT_BYTES) : Optional.empty();
+    } catch (SourceException e) {
+      if (!ServerErrors.refusesSlot(e)) {
+        throw e;
+      }
+      return Optional.empty();
     }
-    while (high - low > INTO_COMMIT_BYTES) {
+  }
+
+  /**
+   * For a test that holds at {@code from}. Returns a higher position at which it does not, though
+   * it does one {@code step} below.
+   */
+  private static long search(long from, int step, LongPredicate holds) {
+    long low = from;
+    long high = low + step;
+    while (holds.test(high)) {
+      low = high;
+      high += high - from;
+    }
+    while (high - low > step) {
       long middle = low + (high - low) / 2;
-      if (fails.test(middle)) {
+      if (holds.test(middle)) {
         low = middle;
       } else {
         high = middle;
