@@ -36,3 +36,13 @@ The last was chosen. It works from PostgreSQL 15, and costs only for the tables 
 A relay looks pages up from a start mark on, until reports from above it show that no lane copies by page. A new relay has seen no start mark, so it does that for every table until the first reports, if the source has the extension.
 
 The extension is made when the first large keyless table starts, and not by the set-up, so databases with no such table never get it.
+
+## What it changes for consumers
+During a first copy, a row's count used to be zero or the source's. By page it can be anything in between, so the simulator's oracle and the checker demand only "no more than the source's" of such a copy.
+Counts add up, so one that is wrong in mid-copy is still wrong when the table is live, where both compare exactly.
+
+## Not done
+- **A keyless repair** still reads the source under one snapshot. It would need the scan of the third option: a token for each short read, and the window's halves judged by their pages.
+- **The store** has no pages.
+- **Pages are looked up from the start mark on,** also while a table waits for its turn. Nothing was timed but the lookup itself.
+- **Keyed tables with random keys** could go by page too, and so spare their runs.

@@ -21,3 +21,6 @@ The remedy also suits a suspect that is another table, as it deletes the rows th
 
 Bounds would have named the partition in most cases, but no record has them, and a detach can change them. Stopping every later partition would have needed no record, but would have stopped a daily job for good.
 A partition that takes another's name in that history, or gives its own to another, counts as dropped: its rows stay, as those of any left-out partition that is dropped do.
+
+**Tried for the traded names.** [A patch](../left-out-partition-trades-names.patch) suspects siblings too, and its three new cases of `LeftRowsIT` pass. It is not applied, as after a second epoch the remedy then starts no table.
+`aLeftOutPartitionThatARestoreRenamesAndRenumbersStopsUntilItIsCopiedAfresh` shows that, and passes without the patch. The cause was not found.
