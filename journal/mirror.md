@@ -57,3 +57,32 @@ The price is that rows count twice if a user moves them to other partitions befo
 
 A mirror cannot be held at the position of a read of the source. So `verify --target` reads it first, with its bookmark, and adds those later changes that the source's token sees.
 Comparing it with the digests in `progress` would have been cheaper, but would prove nothing of the source, and a digest is unknown after some alters.
+
+## Speed
+
+The targets are a load at half the rate of a bare `COPY FROM`, and a lag under 5 s at 30,000 changes/s. **The first is missed.**
+
+The figures are from [`mirror-speed.sh`](../service/src/test/scripts/mirror-speed.sh), with 3 million rows of seven columns on PostgreSQL 15. The server, the broker, one node, the writers and the mirror shared four cores of a machine of 32.
+Other work ran on it throughout, some on those cores, so the load average is given. The mirror's time runs from its launch until the table is exact and indexed. Lag is sampled four times a second for a minute.
+
+| code | table | load average | `COPY`, s | its index, s | mirror, s | lag: median, worst, s | memory, MB |
+|---|---|---|---|---|---|---|---|
+| Before the first commit | keyed, `json` | 33 to 41 | 7.7, 6.4, 6.4 | 1.4, 1.6, 1.2 | 32.2, 34.8, 31.5 | 0.8, 1.7 | 922 |
+| 8ac1ec6f | keyed, `json` | 60 to 88 | 8.0, 6.7, 7.2 | 1.1, 1.5, 1.6 | 32.5, 31.9, 36.7 | 0.8, 2.1 | 550 |
+| 8ac1ec6f | keyed, `json` | 171 to 275 | 9.6, 9.4, 8.3 | 1.7, 1.6, 1.3 | 51.9, 40.7, 37.3 | **5.4, 21.0** | 896 |
+| 8ac1ec6f | keyless, `arrow` | 154 to 217 | 8.9, 7.3, 7.6 | 1.8, 1.4, 1.6 | 27.8, 26.7, 23.2 | 2.7, **8.2** | 642 |
+
+Every run ended exact. The load has about a fifth of the rate of `COPY` alone from `json`, and under a third from `arrow`.
+
+One thread bounds it: the client's, at 7 µs a row for `json` and 3 µs for `arrow`, where the server takes 3.5. Of that thread's samples, 27% parse JSON, 17% read headers, 14% are Kafka's consumer and 11% weigh rows.
+
+| tried | outcome |
+|---|---|
+| Writing a first load in pieces of 4,000 rows, and not of 64 MB | Kept. The collector's CPU fell from 15 s to between 1 and 4, and one keyed `arrow` load from 22.6 s to 18.1, at a lower load average. `json` gained no time. |
+| Reading a record's headers in one pass | 22.5 s of that thread's CPU against 20.5 to 25, which is noise. Not kept. |
+| Transparent huge pages, and a young generation of 64 MB | No gain. |
+
+What is left is to decode on several threads in the client, or to hand out rows that are not maps.
+
+A mirror that is over about three seconds behind at this rate goes through its pending rows, which is slower. How fast it recovers from there was not measured.
+With 4,000 tables, a first load took a minute. While all of them changed at once the lag passed 8 s, at a load average of 155: each changed table takes several round trips in each commit.
