@@ -407,9 +407,15 @@ final class LaneState {
     return shard.paused || shard.pausedTables.contains(placement.table());
   }
 
-  /** Whether its rows must go before it may retire. One that was stopped keeps them as they are. */
+  /**
+   * Whether its rows must go before it may retire. One that was stopped keeps them as they are,
+   * unless a fresh copy has given them up.
+   */
   boolean owesDeletes() {
-    return output.rows() == Rows.OWED && (!work.awaitsOperator() || output.obstacle().isPresent());
+    return output.rows() == Rows.OWED
+        && (!work.awaitsOperator()
+            || output.obstacle().isPresent()
+            || output.count() instanceof Count.GivenUp);
   }
 
   /** Throws if the parts of the lane contradict each other. */

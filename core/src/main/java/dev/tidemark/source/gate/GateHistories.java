@@ -111,7 +111,10 @@ public final class GateHistories implements GateStore {
     boolean olderStays = newer.present().isEmpty() && !older.present().isEmpty();
     Gate gate = olderStays ? older.recalling(newer) : newer.recalling(older);
     GateHistory merged = other.next(0, List.of(new Step(0, gate)), purgeBelow);
-    return olderStays ? merged.withoutFormerRelation() : merged;
+    // It stands for two tables, so neither's first gate may end the search for the other.
+    boolean isShared =
+        olderStays || (!older.denied().isEmpty() && one.formerRelation() != other.formerRelation());
+    return isShared ? merged.withoutFormerRelation() : merged;
   }
 
   private @Nullable GateHistory stored(GateHistory record) {

@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.merge.delivery.GivenUpLanes;
@@ -16,6 +17,7 @@ import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Samples;
 import dev.tidemark.recovery.Bases;
+import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +94,23 @@ class GivenUpDeletesTest {
     assertThat(List.of(parked.doubted(), shard.lane().doubted()))
         .as("doubted at a lost history, and at a fresh copy")
         .containsOnly(true);
+  }
+
+  @Test
+  void aLaneThatDdlStopsAmidTheDeletesOfAFreshCopyStillReportsItsDebt(@TempDir Path spills) {
+    Capture plain = Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM);
+    Settings stops = Fixtures.settings(Format.DEBEZIUM, true, false, false, false);
+    Capture table = new Capture(plain.shape(), plain.placement(), stops, List.of());
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(table);
+    shard.mark(Fixtures.freshCopy(table.placement(), 5000));
+    shard.mark(shard.startOf(table));
+    assertThat(shard.lane().retracting()).isTrue();
+
+    shard.commit(new Entry.Altered(1, 7, new Description.Usable(table.shape()), true));
+
+    assertThat(shard.lane().error()).isEqualTo(LaneStarter.SHAPE_CHANGED);
+    assertThat(shard.lane().owesOldKeys()).isTrue();
   }
 
   private static ShardProgress reportAfter(ShardProgress last, ScriptedMerger shard) {

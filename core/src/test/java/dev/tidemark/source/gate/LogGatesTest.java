@@ -276,6 +276,21 @@ class LogGatesTest {
   }
 
   @Test
+  void aTableWaitsUnderItsNewNameThoughTwoGatesOfTheLastEpochHadItsOldOne() {
+    log.configure(Map.of("cards", Set.of("pan"), "aside", Set.of("pan")));
+    TableColumns namesake = table(8, "cards 1:id 2:note 3:pan");
+    log.start(namesake);
+    log.stored.forgetRelations();
+    log.routes.clear();
+    TableColumns moved = table(7, "aside 1:id 2:note 3:old 4:pan");
+
+    log.start(namesake);
+    log.start(moved);
+
+    assertThat(log.write(moved)).startsWith("refused").contains("tidemark allow");
+  }
+
+  @Test
   void anUnrestrictedTableWaitsThenOnlyIfItHasADeniedNameAndNoSection() {
     log.configure(Map.of("cards", Set.of("pan"), "honest", Set.of()));
     TableColumns spare = table(8, "spare 1:id 2:note 3:pan");
