@@ -249,3 +249,33 @@ Seed 71316 fails like 27600.
 
 At 2bc16e44 the whole sweep ran to its end, and 9 of the 100,000 seeds failed: the eight above, and 75875. That has a negative count like 90593, and is not traced.
 All nine were then traced and fixed. [What a debt must carry](what-a-debt-carries.md) has their causes.
+
+## After `evolve` and the copy by page
+
+No sweep of 0 to 99,999 ran to its end. The machine had a load of over 100, and seven cores did about 30 seeds a second.
+
+| commit | seeds | failures outside the families |
+|---|---|---|
+| 8a8c549b | 0 to 29,999 | 9 |
+| 1adf9584 | An estimated 65,000 of the 100,000, by its CPU time | 11 |
+| a3bd379c, with undecodable commits in every seed | 0 to 13,999 | 8 |
+
+| seeds | cause | fix |
+|---|---|---|
+| 45247, 8869 | **Wrong rows.** A successor's windows lacked the changes from before a new empty column. | [Its own entry](bugs/refill-skipped-an-earlier-layout.md) |
+| 12847 | **Rows stayed in a sink.** DDL stopped a lane amid the deletes of a fresh copy. Its report then showed no rows and no debt, and a history was lost. | Rows that were given up stay owed. `GivenUpDeletesTest` |
+| 17815, 45349, 2515 | **A renamed secret passed,** for three causes. | [Their own entry](bugs/gates-forgotten-too-soon.md) |
+| 56944, 91410; three more with that message | The merger crashed. A lane took its lane columns from a start that it ignored, and one of them had since given way to a namesake. | It goes by their places. `UnlikeLanesTest` |
+| 2468, 18074, 22874, 26700 | A table stopped after each approval. A start that a lane turned down left it believing in rows of its own. It spent the approval on deleting none, and so kept its old columns. | Lanes agree on rows only at a start that is obeyed. `UnlikeLanesTest` |
+| 8822, 2112, 15758, 16668, 93114 | The simulator's. A migration that only wrote to an unpublished table recorded no truth. We first suspected the copy by page. | `Migrations` |
+| 19756, 27192 | The simulator's. The second of two equal drops in one transaction passed for a repetition. | `Retellings` |
+
+Each of those passed at its own commit with only the fixes applied, but for the crashes, which have only their unit test. These remain.
+
+| seeds | cause |
+|---|---|
+| 452 | The oracle's. It learns a lane function from the first record that uses it. One shard reported past a change before the other had emitted it. We saw that event come. |
+| 3552, 4065 | Only with undecodable commits. One hides a table's new key, so its early events go on being dealt out as keyless, and the oracle goes by the key. |
+| 4439 | The simulated relay sent about one change a batch, at half the rate of the writes. The copy was still advancing at the limit. |
+| 6226, 19512 | Needless stops, now in [the open bugs](../docs/open-bugs.md). |
+| 4290 | A table failed for lost records after its topic's records were deleted and Kafka was restored. It looks like the open bug of a retention and a restart, and was not traced to its end. |
