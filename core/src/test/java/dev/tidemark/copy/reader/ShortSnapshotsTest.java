@@ -51,6 +51,27 @@ class ShortSnapshotsTest {
   }
 
   @Test
+  void anotherReaderGoesOnAtFullSpeedIfThatOneStallsOrDies() {
+    for (boolean dies : List.of(true, false)) {
+      Crew crew = crew(NO_INDEX, FakeTable.SHAPE);
+      crew.bytesPerSecond = SLOW;
+      crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+      String first =
+          crew.nodes.keySet().stream()
+              .filter(name -> crew.nodes.get(name).taskQueue.rowsRead() > 0)
+              .findFirst()
+              .orElseThrow();
+      crew.nodes.get(first).stuck = true;
+      if (dies) {
+        crew.kill(first);
+      }
+      crew.runUntil(() -> !crew.copy.scans().isEmpty());
+      assertThat(crew.nowMillis).isLessThan(10_000);
+      assertThat(crew.table.snapshots).isEqualTo(1);
+    }
+  }
+
+  @Test
   void readsShrinkUntilASlowSourceAnswersThemInAboutASecond() {
     for (Crew crew : List.of(crew(BY_ID, FakeTable.SHAPE), keyed())) {
       List.of("b", "c").forEach(crew::kill);
