@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,9 @@ final class Round {
 
   /** The one connection that commands may use. A table that fails on it fails alone. */
   private final class Spare implements AutoCloseable {
+    /** A proxy may have closed a connection that was silent for longer. */
+    private static final long LONGEST_SILENCE_NANOS = 1_000_000_000;
+
     private @Nullable Session session;
 
     Session session() {
@@ -131,10 +135,17 @@ final class Round {
 
     void read(TableAudit table) {
       Session open = session();
+      LongAdder bytes = new LongAdder();
       try {
-        table.readSource(open, access.pace());
+        table.readSource(open, bytes::add);
       } catch (SourceException | ShapeChangedException | TableException e) {
         table.obstruct(String.valueOf(e.getMessage()));
+        close();
+      }
+      // Waiting for the cap any sooner would hold the table's snapshot for longer.
+      long startNanos = System.nanoTime();
+      access.pace().accept(bytes.sum());
+      if (System.nanoTime() - startNanos > LONGEST_SILENCE_NANOS) {
         close();
       }
     }
