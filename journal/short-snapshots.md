@@ -64,6 +64,18 @@ With many snapshots, the merger replaces every touched key by its last image. A 
 
 ## Figures
 
+Ten rows of another table took 1,000 updates/s while one node copied under a cap of 1 MiB/s, from PostgreSQL 18. Each cell is one run: the oldest snapshot that was seen, looking every ten seconds,
+and the most CPU that an update took, against 200 to 310 µs with no copy. Up to three runs shared four cores, on a machine with a load of 40 to 150. This was before keyless tables were copied by page.
+
+| | 82,500 rows, before | after | 825,000 rows, before | after |
+|---|---|---|---|---|
+| A UUID key | 3 s, 398 µs | 0 s, 220 µs | 83 s, 1,987 µs | 0 s, 243 µs |
+| A keyed table's repair | 8 s, 471 µs | 0 s, 269 µs | 163 s, 3,295 µs | 0 s, 251 µs |
+| No key and no index | 8 s, 471 µs | 0 s, 225 µs | 157 s, 3,270 µs | 91 s, 2,096 µs; 0 s, 319 µs |
+
+The last cell has two runs. The first shared its cores with two other runs and the simulator, and its logs were not kept. That its one reader was starved is a guess. Looking every two seconds, the second run's snapshot lasted
+about 8 s, and that of a third, beside the simulator alone, 16 s. So a shared snapshot is still as long as one reader is slow.
+
 A table of a million rows with a UUID key was scanned at 20 MiB/s by one node, and interrupted once at about 60%. Each figure is one run, and each ended exact.
 
 | times read | no fault | the node is killed | the source restarts | an index is built on another table |
@@ -77,7 +89,7 @@ The oldest snapshot in those runs was 0.5 s old.
 
 - **A keyless table's repair holds one snapshot, even if it has an index.** Ranges would do if the earlier output were first stored by region, and not by hash: each region's task would sort its share
   along the index on its own disk, and subtract from each chunk the rows in its range. That would also spare keyed tables the staging above.
-- **`verify` holds one snapshot for each table, and waits for the cap inside it.** It cuts the topic to one token. Many tokens would need the keys that were touched, or a token for each range.
+- **`verify` holds one snapshot for each table,** though it now waits for the cap only between tables. It cuts the topic to one token. Many tokens would need the keys that were touched, or a token for each range.
 - **A tie, a range that has outgrown its readers, and a table of huge rows that would otherwise be scanned** are read under one snapshot, at full speed.
 - **The store** gives its rows no places, so its keyed scans share a snapshot.
 - **The window's cost** still grows as the square of a scan's length.

@@ -23,7 +23,9 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.RunAddress;
+import dev.tidemark.model.mark.ScanLayout;
 import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Image;
@@ -175,6 +177,18 @@ class StoredFormatsTest {
                     List.of(new Staged(5, 6)),
                     true,
                     true)));
+  }
+
+  @Test
+  void theSavedMarkOfAStoredScanIsReadWhole() throws IOException {
+    RunAddress run = new RunAddress(3, 4, 5);
+    List<StoredScan.Piece> pieces =
+        List.of(
+            new StoredScan.Piece(2, run, new Digest(1, 2, 3)), new StoredScan.Piece(3, run, null));
+    StoredScan scan = new StoredScan(1, TOKEN, 6, 7, new ScanLayout(2, true, 4), pieces);
+    assertThat(Files.readAllLines(SAMPLES.resolve("stored-scan-2.hex")))
+        .map(line -> Mark.decode(Slice.of(HexFormat.of().parseHex(line))))
+        .containsExactly(new Mark.Stored(PLACEMENT, scan));
   }
 
   /** Lanes, covered buckets, digests and high marks hold what these gave. */
