@@ -51,7 +51,7 @@ class CompactionIT extends OnGuardedKafka {
   void aLateConsumerRepairsAndVerifyAreRightUnderWritesAndKills() throws Exception {
     table("few", 200);
     table("many", 20_000);
-    configure(NODE, COMPACT);
+    configure(NODE, COMPACT, "[tables.'public.many']", "on_schema_change = 'copy'");
     upTwo();
     operator.ok("status", "--wait-live=60");
     operator.ok("check");
@@ -255,6 +255,23 @@ class CompactionIT extends OnGuardedKafka {
             .distinct()
             .toArray();
     return seqs.length < seqs[seqs.length - 1] - 100;
+  }
+
+  @Test
+  void alteredRowsAreVerifiedAndRepairedFromTheRecordsThatAreLeft() throws Exception {
+    table("few", 200);
+    configure(NODE, COMPACT);
+    up();
+    operator.ok("status", "--wait-live=60");
+    sql("ALTER TABLE few ADD flag boolean DEFAULT false, ADD gone int DEFAULT 1");
+    sql("UPDATE few SET flag = true WHERE id <= 50");
+    sql("ALTER TABLE few DROP gone; ALTER TABLE few RENAME phone TO number");
+    sql("DELETE FROM few WHERE id IN (1, 200)");
+
+    assertThat(operator.ok("verify")).contains("198 rows").doesNotContain("digest");
+    operator.ok("resnapshot", "few");
+    operator.ok("status", "--wait-live=60");
+    assertThat(lastSeq("few")).isEqualTo(200 + 50 + 2);
   }
 
   private long lastSeq(String table) {

@@ -34,6 +34,7 @@ class LogsIT {
           name = "orders"
           shards = 1
           source.url = "%s"
+          source.on_schema_change = "copy"
           kafka.bootstrap = "%s"
           kafka.embedded = true
           """

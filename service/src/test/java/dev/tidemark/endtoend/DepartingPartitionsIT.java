@@ -74,6 +74,8 @@ class DepartingPartitionsIT {
 
   @Test
   void aPartitionThatIsRewrittenAndDroppedWhileItsRowsGoEndsEmpty() {
+    rig.set("source.on_schema_change", "copy");
+
     start();
     server.execute(
         """

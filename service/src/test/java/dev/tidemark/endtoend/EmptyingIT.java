@@ -73,6 +73,8 @@ class EmptyingIT {
 
   @Test
   void aTableThatIsDroppedBeforeItsNewCopyEndsEmpty() {
+    rig.set("source.on_schema_change", "copy");
+
     List<String> tables = List.of("plain", "split", "dropped");
     rig.set("tables.\"public.plain\".format", "json");
     copy("plain", "split", "dropped");

@@ -177,7 +177,6 @@ class EvolveIT {
     try (Secrets secrets = new Secrets(1)) {
       secrets.createCards("cards");
       secrets.exclude(Map.of("cards", List.of("pan")));
-      secrets.rig.set("source.on_schema_change", "evolve");
       secrets.rig.startNodes();
       secrets.awaitLive();
       secrets.sql(
@@ -225,7 +224,7 @@ class EvolveIT {
   }
 
   private static RigBuilder evolving() {
-    return Rig.on(Kind.POSTGRES).nodes(1).set("source.on_schema_change", "evolve");
+    return Rig.on(Kind.POSTGRES).nodes(1);
   }
 
   private static void start(Rig rig, String tables) {

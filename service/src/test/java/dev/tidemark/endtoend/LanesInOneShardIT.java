@@ -24,6 +24,8 @@ class LanesInOneShardIT {
 
   @Test
   void aRewrittenTableIsExactThoughItsMergerDies() {
+    rig.set("source.on_schema_change", "copy");
+
     server.execute(
         """
         CREATE TABLE orders (id bigint PRIMARY KEY, amount int);

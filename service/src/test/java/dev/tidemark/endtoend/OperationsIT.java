@@ -99,7 +99,8 @@ class OperationsIT {
       assertThat(rig.assertExact().recopies()).isZero();
       rig.checker().rebase(() -> rig.source().addColumn(LEDGER, "with_default", "filled"));
       rig.awaitWrites(1_000);
-      assertThat(rig.assertExact().recopies()).isEqualTo(2);
+      assertThat(rig.assertExact().recopies()).isZero();
+      assertThat(rig.watch().lanes(LEDGER)).allMatch(lane -> lane.digest().alterations() == 1);
       rig.source().truncate(LEDGER);
       rig.awaitWrites(1_000);
       assertThat(rig.assertExact().rows()).isLessThan(LEDGER.rows());

@@ -20,6 +20,8 @@ class RoutineDdlIT {
   @Test
   void aWiderColumnCostsNoRecordAndANewDefaultOneUpdateForEachRow() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("output.format", "debezium").build()) {
+      rig.set("source.on_schema_change", "copy");
+
       PostgresServer server = ((TestPostgres) rig.source()).server();
       // The checker learns the columns' types at each baseline.
       rig.checker()

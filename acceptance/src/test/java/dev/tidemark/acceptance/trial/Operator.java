@@ -48,6 +48,8 @@ record Operator(
             source.url = "%s"
             %s
             source.include = ["public.*"]
+            # Its rewrites are there to cause copies. MigrationTrial has the default.
+            source.on_schema_change = "copy"
             source.exclude = ["public.Vault", "public.safe", "public.card%%", "public.secerts"]
             kafka.bootstrap = "%s"
             %s

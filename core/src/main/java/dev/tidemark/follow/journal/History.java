@@ -30,7 +30,7 @@ public record History(
   public static final History UNBROKEN = new History(0, false, null, null);
 
   /** Of a pipeline that begins now. */
-  public static final History FIRST = new History(0, true, null, null, true, 0, false);
+  public static final History FIRST = new History(0, true, null, null, true, 0, true);
 
   public History(long seqBase, boolean isNew, @Nullable Halt halt, @Nullable Shards shards) {
     this(seqBase, isNew, halt, shards, false, 0, false);
