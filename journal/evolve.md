@@ -44,3 +44,27 @@ Whether the rows are altered, and whether the lane stays live, are two questions
 - **Reading back by id.** A table that is swapped in goes on in the same records with other ids, and earlier releases wrote none.
 - **A list of past shapes in each lane.** It would grow in every checkpoint and report, and `schemas` has it already.
 - **A second sum beside the digest.** A digest travels in tombstones, debts, frozen repairs and reports. A count inside it reaches them all.
+
+## Traps that the first design did not have
+
+| trap | how it was found | answer |
+|---|---|---|
+| Whether a large value is a blob depends on the rest of its row, so a drop can change other cells. | Reading `LargeRow` | A lane notes whether it has emitted a row over 8 MB or a blob. If so, a drop or a default is followed by a repair. |
+| A lane that alters its rows kept its lane columns, while one that had failed chose new ones. An early change then had no event, or two. | The simulator: 2 of 4,000 seeds | `Capture.with` keeps the lanes by id too, so the dealing never depends on what a lane has emitted. |
+| The test for changed Kafka keys compared lanes by the columns' places. A drop before the key deleted every row of a `debezium` table. | `EvolveIT`. The simulator's key has a fixed place. | `Codecs.changesKeyBytes` |
+| A transaction that only alters a type announces tables without locking them, so its definition can be older than another's rename. | Reading the triggers | `added` is given only by a transaction that has written one of the table's columns. |
+| A fingerprint from before the DDL can reach the log after it, and would have the table read again. | Reading | The token is taken before the fingerprints, and the lane works out what the next one should be. |
+| A compacted topic has lost the records that the checksum has summed. | Reading | After a drop or a default, its repair checks only the number of rows. |
+
+## With expired records
+
+The checksum and the digest of the present rows differ by a `Carry`, which no record changes. Only `verify` needs it, so it is in the catalog, and no lane knows of it.
+A run that has the whole topic proves it. Any other takes it from the source, once the numbers of rows agree, and says so.
+
+## What is left
+
+- A start does not know the default of a column that was added in a gap or a failure, so the repair sends every row that has it. PostgreSQL often still has the value.
+- The lane columns of a keyless table are guessed from types and indexes. Few distinct values would load its lanes unevenly. That was not measured.
+- Each altered lane's repair reads its shard's partition of `schemas` once. That was not measured with thousands of tables.
+- A lane that an earlier release began does not know whether it has emitted a blob. If such a table is set to `"evolve"`, a drop can leave a row with two values over 1 MiB wrong until a `resnapshot`.
+- The trials of `Trial` run under `"copy"`, as their rewrites are there to cause copies. Only `MigrationTrial` has the default.
