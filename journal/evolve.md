@@ -66,5 +66,5 @@ A run that has the whole topic proves it. Any other takes it from the source, on
 - A start does not know the default of a column that was added in a gap or a failure, so the repair sends every row that has it. PostgreSQL often still has the value.
 - The lane columns of a keyless table are guessed from types and indexes. Few distinct values would load its lanes unevenly. That was not measured.
 - Each altered lane's repair reads its shard's partition of `schemas` once. That was not measured with thousands of tables.
-- A lane that an earlier release began does not know whether it has emitted a blob. If such a table is set to `"evolve"`, a drop can leave a row with two values over 1 MiB wrong until a `resnapshot`.
+- The upgrade takes every lane to have large rows if the pipeline has a topic of blobs. It misses a row just under the limit, which a new default can take over it. `verify` finds that.
 - The trials of `Trial` run under `"copy"`, as their rewrites are there to cause copies. Only `MigrationTrial` has the default.

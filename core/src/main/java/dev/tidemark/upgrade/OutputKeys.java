@@ -12,4 +12,9 @@ public interface OutputKeys {
   default boolean hasExpired(String topic, int partition) {
     return false;
   }
+
+  /** Whether any record has ever referred to a blob. */
+  default boolean hasHadBlobs() {
+    return false;
+  }
 }

@@ -30,6 +30,7 @@ final class Steps {
     steps.add(new GoneTables(PresentSource::ask));
     steps.add(new LeftRows());
     steps.add(new ClosedNames());
+    steps.add(new LargeRows());
     return steps;
   }
 }

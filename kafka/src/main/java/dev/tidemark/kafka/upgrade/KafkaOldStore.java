@@ -169,6 +169,11 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
   }
 
   @Override
+  public boolean hasHadBlobs() {
+    return topics.exists(topics.names().blobs());
+  }
+
+  @Override
   public boolean hasExpired(String topic, int partition) {
     return topics.exists(topic) && topics.extent(new TopicPartition(topic, partition)).start() > 0;
   }
