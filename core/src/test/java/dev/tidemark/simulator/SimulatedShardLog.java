@@ -249,14 +249,19 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
         .oracle
         .laneFunctions()
         .named(lane.earlyShape() == null ? capture : capture.with(lane.earlyShape(), List.of()));
-    // Output follows from the journal, so it does no harm to show this before its commit.
-    Recorder recorder = new Recorder(capture);
-    SchemaJson.write(lane, seq, pos, recorder);
-    topics.schemas.add(this, recorder.records.getFirst().value());
-    broker
-        .oracle
-        .alterations(new Oracle.LaneId(capture.name(), lane.index()))
-        .add(this, lane, seq, pos);
+    // Output follows from the journal, so it does no harm to show this before its commit. But one
+    // that has been fenced may be in a former epoch.
+    if (producer
+        .isOwner()) { // Output follows from the journal, so it does no harm to show this before its
+      // commit.
+      Recorder recorder = new Recorder(capture);
+      SchemaJson.write(lane, seq, pos, recorder);
+      topics.schemas.add(this, recorder.records.getFirst().value());
+      broker
+          .oracle
+          .alterations(new Oracle.LaneId(capture.name(), lane.index()))
+          .add(this, lane, seq, pos);
+    }
     afterNextCommit(() -> broker.describedSeq = Math.max(broker.describedSeq, seq));
     if (lane.lastReport() != null) {
       afterNextCommit(() -> broker.judge.endings().add(lane.lastReport()));
