@@ -178,13 +178,7 @@ final class Application {
     }
     TableName name = relation.name;
     switch (world.random.nextInt(11)) {
-      // As VACUUM FULL does, this moves every row and logs nothing.
-      case 9, 10 -> {
-        relation.file = database.newId();
-        if (database.pages.askedFor.contains(relation.id)) {
-          database.rewrittenMicros.put(name, database.micros());
-        }
-      }
+      case 9, 10 -> database.rewrite(relation);
       case 0 -> addColumn(relation);
       case 1 -> {
         relation.renameAll();

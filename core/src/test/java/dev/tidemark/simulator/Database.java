@@ -327,13 +327,21 @@ final class Database {
     relations.replaceAll(Relation::copy);
   }
 
+  /** As VACUUM FULL does, this moves every row and logs nothing. */
+  void rewrite(Relation relation) {
+    relation.file = newId();
+    if (pages.askedFor.contains(relation.id)) {
+      rewrittenMicros.put(relation.name, micros());
+    }
+  }
+
   /**
    * Now and then it crashes, or its tables are rewritten, at this point, which other faults seldom
    * hit.
    */
   void noteStored(StoredScan scan) {
     if (scan.byKey() && world.chance(0.02)) {
-      relations.forEach(relation -> relation.file = newId());
+      relations.forEach(this::rewrite);
     } else if (scan.byKey() && world.chance(0.01)) {
       world.after(0, this::crash);
     }
