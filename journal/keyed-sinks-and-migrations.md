@@ -1,4 +1,4 @@
-# A sink that goes by key loses no key to a migration
+# Keeping a sink's keys through a migration
 
 ## The problem
 
@@ -29,14 +29,17 @@ An image goes by places, so a reader must know where they change. A column that 
 
 `json` and `arrow` do not do this: a truncate is one record, and their mirrors hold the old rows until the copy is whole.
 
+## Finer decimals
+
+A retyped column became NULL until its repair, with no record to say so. A Flink job that takes each `before` back never lost the old numbers: `numeric(12,2)` to `numeric(14,4)` gave it a sum of 104.75 for 52.25.
+Where the new scale has room for the old number, the column is now renamed to itself instead. Older records are read by their own type, and `before` has the old number in the new one.
+
 ## What is left
 
 - A key with other names is another Kafka key, so the old ones are deleted.
 - An edit of the exclusions still deletes each row, as that is what takes an excluded value out of a sink.
-- After a new type, a repair's `before` has NULL there, as the old value does not fit the record's schema. A Flink job that takes each `before` back then counts the column twice, so the manual's job goes by key.
-  Without that, `numeric(12,2)` to `numeric(14,4)` gave a sum of 104.75 for 52.25; the other 24 tables were right in the columns that the job sums.
-  A fix would keep each old value that the new type can write, as from a decimal of a smaller scale or into `text`. The column would be renamed to itself, so that older records are still read by their own type. The checker would have to learn that such a `before` has other bytes than the row had. It is not built.
+- Any other new type still deletes each row. The old value may not fit the record's schema, and NULL in `before` doubled sums silently, which is worse. More pairs of types could keep their values.
 
 ## Tests
 
-`MigrationsIT` has a table for each of 25 migrations, behind one Connect worker and one Flink job. A trigger in the sink notes each delete. The simulator has no types, so wider keys are only there and in `WidenedKeysTest`.
+`MigrationsIT` has a table for each of 26 migrations, behind one Connect worker, a Flink job that goes by key and one that does not. A trigger in the sink notes each delete. The simulator has no types, so wider keys are only there and in `WidenedKeysTest`.

@@ -18,14 +18,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /**
- * Each kind of migration, on a keyed table of its own, behind one JDBC sink and one Flink job. Both
- * are set up as the manual says, must end with the source's rows, and the sink may lose no key.
+ * Each kind of migration, on a keyed table of its own, behind one JDBC sink and Flink. Both are set
+ * up as the manual says, must end with the source's rows, and the sink may lose keys only to a
+ * retyped column.
  */
 class MigrationsIT {
   /** {@code $} stands for the table. */
@@ -73,6 +75,7 @@ class MigrationsIT {
           Migration.inSourceOnly("rescaled", "ALTER TABLE $ ALTER price TYPE numeric(14, 4)"),
           Migration.inBoth(
               "retyped", "ALTER TABLE $ ALTER note TYPE int USING NULLIF(length(note), 2)"),
+          Migration.inBoth("textual", "ALTER TABLE $ ALTER price TYPE text"),
           Migration.inSourceOnly("labelled", "ALTER TYPE $_mood ADD VALUE 'calm'"),
           Migration.inSourceOnly("relabelled", "ALTER TYPE $_mood RENAME VALUE 'sad' TO 'low'"),
           Migration.inSourceOnly(
@@ -99,7 +102,7 @@ class MigrationsIT {
   /** The same text serves Flink and PostgreSQL. */
   private static final String TOTALS =
       forEach(
-          "SELECT CAST('$' AS VARCHAR(40)), COUNT(*), CAST(SUM(amount) AS BIGINT), CAST(SUM(price) AS DECIMAL(20, 4)) FROM \"$\"",
+          "SELECT CAST('$' AS VARCHAR(40)), COUNT(*), CAST(SUM(amount) AS BIGINT), CAST(SUM(CAST(price AS DECIMAL(14, 4))) AS DECIMAL(20, 4)) FROM \"$\"",
           " UNION ALL ");
 
   /** The sink has added {@code id2} during its backfill, and nobody drops it there. */
@@ -125,7 +128,7 @@ class MigrationsIT {
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
 
   @Test
-  void noMigrationCostsASinkAKey() throws Exception {
+  void sinksStayExactAndLoseNoKeyUnlessOldValuesCannotBeWritten() throws Exception {
     server.execute("CREATE DATABASE " + JdbcSink.DATABASE);
     server.execute(
         forEach(
@@ -139,7 +142,8 @@ class MigrationsIT {
     rig.startNodes();
     try (JdbcSink sink = JdbcSink.deleting(rig, server)) {
       rig.run("status", "--wait-live", "150").succeeded();
-      try (FlinkJob job = flinkJob()) {
+      try (FlinkJob job = flinkJob(true);
+          FlinkJob adding = flinkJob(false)) {
         assertBothEqualTheSource(sink, job);
         inSink(
             """
@@ -159,13 +163,16 @@ class MigrationsIT {
         assertBothEqualTheSource(sink, job);
         write(11);
         assertBothEqualTheSource(sink, job);
+        assertBecomes(lines("postgres", TOTALS), adding::result);
       }
     }
 
     assertThat(
             lines(JdbcSink.DATABASE, "SELECT DISTINCT name FROM deleted WHERE id NOT IN (1, 11)"))
-        .isEmpty();
-    assertThat(lines(JdbcSink.DATABASE, "SELECT * FROM deleted")).hasSize(2 * MIGRATIONS.size());
+        .containsExactly("retyped", "textual");
+    assertThat(
+            lines(JdbcSink.DATABASE, "SELECT DISTINCT name, id FROM deleted WHERE id IN (1, 11)"))
+        .hasSize(2 * MIGRATIONS.size());
     rig.run("verify").succeeded();
     assertThat(keysWithRows("wider_key_compacted"))
         .as("a consumer that compares keys' bytes has each row once")
@@ -199,7 +206,8 @@ class MigrationsIT {
     return keys;
   }
 
-  private FlinkJob flinkJob() throws IOException {
+  /** One that does not go by key takes each {@code before} back from its sums. */
+  private FlinkJob flinkJob(boolean byKey) throws IOException {
     String manual = JdbcSink.manualBlock("sql", 2);
     List<String> definitions = new ArrayList<>();
     for (Migration migration : MIGRATIONS) {
@@ -211,7 +219,8 @@ class MigrationsIT {
               .replace("orders2", Rig.NAME)
               .replace("kafka:9092", rig.bootstrap()));
     }
-    return new FlinkJob(FlinkJob.settingsIn(manual), definitions, TOTALS.replace('"', '`'));
+    return new FlinkJob(
+        byKey ? FlinkJob.settingsIn(manual) : Map.of(), definitions, TOTALS.replace('"', '`'));
   }
 
   private void assertBothEqualTheSource(JdbcSink sink, FlinkJob job) throws Exception {

@@ -121,6 +121,25 @@ class EvolveIT {
   }
 
   @Test
+  void aDebeziumUpdateAfterAFinerScaleHasTheOldNumber() {
+    try (Rig rig = evolving().set("output.format", "debezium").build()) {
+      rig.checker().sinkByKey();
+      start(rig, TABLES + "; DROP TABLE keyless");
+      for (String type : List.of("numeric(12, 2)", "numeric(14, 4)")) {
+        migrate(rig, "ALTER TABLE keyed ALTER qty TYPE " + type);
+        rig.run("status", "--wait-live", "150").succeeded();
+      }
+      rig.run("resnapshot", "--all").succeeded();
+
+      assertThat(records(rig)).isEqualTo(3 * 3000);
+      assertThat(new TopicAccess(rig).read("rig.public.keyed").stream().skip(3000))
+          .allMatch(update -> update.at("/before/qty").equals(update.at("/after/qty")));
+      rig.run("verify").succeeded();
+      rig.assertExact();
+    }
+  }
+
+  @Test
   void statusSaysWhyATableIsReadAgain() {
     try (Rig rig = evolving().build()) {
       start(rig, TABLES);

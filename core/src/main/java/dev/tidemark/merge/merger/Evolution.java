@@ -27,7 +27,9 @@ record Evolution(Alteration alteration, Capture next) {
   /** What a start makes of the rows before it repairs them. */
   static Optional<Evolution> atStart(LaneOutput output, Capture start) {
     return start.settings().evolves() && output.isStarted()
-        ? of(output.capture(), start.shape(), List.of()).or(() -> byKey(output.capture(), start))
+        ? of(output.capture(), start.shape(), List.of())
+            .or(() -> byKey(output.capture(), start))
+            .flatMap(found -> found.beforeARepairOf(output.capture()))
         : Optional.empty();
   }
 
@@ -43,6 +45,18 @@ record Evolution(Alteration alteration, Capture next) {
     return Alteration.byNames(old.shape(), shape)
         .filter(_ -> keepsKeys && !Codecs.changesKeyBytes(old, next))
         .map(alteration -> new Evolution(alteration, next));
+  }
+
+  /**
+   * With no alter record, a job that adds rows up still has a retyped column's old values. Unless
+   * the repair's updates can take those back, the rows must be deleted as they were written.
+   */
+  private Optional<Evolution> beforeARepairOf(Capture old) {
+    return old.settings().format().hasAlter()
+        ? Optional.of(this)
+        : alteration
+            .keepingRetyped(old.shape(), next.shape())
+            .map(kept -> new Evolution(kept, next));
   }
 
   /** Empty unless the log says all that this DDL has done to the lane's rows. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * once, then adds. See journal/evolve.md.
  *
  * @param drop also has each column whose values do not fit its new type, and so become NULL
- * @param rename gives a column its own name if it has only moved among the others
+ * @param rename gives a column its own name if it keeps its values in another place or type
  * @param add the source's text for each new column that is not NULL
  */
 public record Alteration(List<String> drop, Map<String, String> rename, Map<String, String> add) {
@@ -88,6 +88,27 @@ public record Alteration(List<String> drop, Map<String, String> rename, Map<Stri
             && next.name().equals(old.name())
             && Set.copyOf(next.omitted()).equals(Set.copyOf(old.omitted()));
     return alike ? Optional.of(new Alteration(drop, moved, Map.of())) : Optional.empty();
+  }
+
+  /**
+   * With the values left in each retyped column that has kept its name. Empty unless each is a
+   * finer decimal now. Their text is no longer the source's, so a repair must follow.
+   */
+  public Optional<Alteration> keepingRetyped(Shape old, Shape next) {
+    List<String> dropped = new ArrayList<>(drop);
+    Map<String, String> renamed = new LinkedHashMap<>(rename);
+    for (Column was : old.columns()) {
+      int place = next.names().indexOf(was.name());
+      boolean stays =
+          place >= 0 && (next.relation() != old.relation() || next.placeOf(was.id()) == place);
+      if (stays && dropped.remove(was.name())) {
+        if (!next.columns().get(place).hasScaleFor(was)) {
+          return Optional.empty();
+        }
+        renamed.put(was.name(), was.name());
+      }
+    }
+    return Optional.of(new Alteration(dropped, renamed, add));
   }
 
   public boolean isEmpty() {

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ public record Column(
     boolean nullable,
     List<String> labels,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Character delimiter) {
+  private static final Pattern DECIMAL = Pattern.compile("numeric\\(\\d+,(\\d+)\\)");
+
   /** A node may hold a million columns, of which many share a name and most a type. */
   public Column {
     name = name.intern();
@@ -57,6 +61,16 @@ public record Column(
         || IntegerType.of(this)
             .flatMap(own -> IntegerType.of(older).filter(own::isWiderThan))
             .isPresent();
+  }
+
+  /** Whether it is a decimal whose scale has room for each number of {@code older}. */
+  boolean hasScaleFor(Column older) {
+    Matcher own = DECIMAL.matcher(type);
+    Matcher former =
+        DECIMAL.matcher(IntegerType.of(older).isPresent() ? "numeric(19,0)" : older.type);
+    return own.matches()
+        && former.matches()
+        && Integer.parseInt(own.group(1)) >= Integer.parseInt(former.group(1));
   }
 
   /** Whether a value appears in the output as it did under {@code older}. */

@@ -87,6 +87,22 @@ class AlterationTest {
     assertThat(Alteration.byNames(excluding, OLD)).isEmpty();
   }
 
+  @Test
+  void onlyAFinerDecimalKeepsARetypedColumnsValues() {
+    Shape old = shape("1 id integer", "2 a numeric(9,2)");
+    Stream<String> types = Stream.of("numeric(9,1)", "numeric(9,4)", "text");
+
+    assertThat(
+            types.filter(type -> {
+              Shape next = shape("1 id integer", "2 a " + type);
+              return Alteration.between(old, next, List.of())
+                  .orElseThrow()
+                  .keepingRetyped(old, next)
+                  .isPresent();
+            }))
+        .containsExactly("numeric(9,4)");
+  }
+
   private static Optional<Alteration> between(Shape next, Shape.Added... added) {
     return Alteration.between(OLD, next, List.of(added));
   }
