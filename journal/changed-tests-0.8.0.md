@@ -138,3 +138,15 @@ Each ran once unless said, on three cores of a machine with a load of 50 to 140.
 | The outside recorded run, without kept tables, in a pipeline that asks for compaction, with 11 faults of nodes and brokers | The record of 98,447 records held. That run compacts no table. An earlier one also made tables again without their keys, and its only two findings were one such table's documented stop. |
 
 With the three narrowed excuses, seeds 0 to 3,199 failed twice, at 2051 and 2112, by other rules.
+
+## The oracle of partitions
+
+These were changed with [their fixes](left-rows-and-debts.md), and await a reviewer.
+
+| in `FamilyOracle` | change |
+|---|---|
+| "a topic that was given up is emptied" | A delete counts against the table that brought the row, and no longer against the one whose capture it carries. Seed 2051 showed them to differ. |
+| "a rename or a move deletes rows unasked" | A mark counts until its lane has retired, and no longer against later tables of the name (seed 16271). A move within the topic is no longer excused. |
+| The stops that it allows | A move within the topic may now wait for an operator under `"ignore"`, as the line above demands. |
+
+`FreshCopyReportsTest` now demands an empty digest in mid-retraction, where it had asked for no negative count.

@@ -34,12 +34,12 @@ The retire mark has one `Cause` in place of three flags, and `RetirePlan.of` cho
 | An emptied keyless lane counts afresh at once, so that its reports show no row | It moved `first_seq` at a mark that is no start, which `LaneTransitionsTest` forbids. Our draft also did it without `--emptied`, and seed 13370 then kept rows whose deletes were parked. |
 | The table's id in the catalog's record | A lost catalog is the usual cause of a second lost history, and an id there also makes a route and lifts the family's barrier. |
 | Keep a moved table's old rows until its new copy is live | That is the swap across placements again. |
-| Stop also at a move within the topic | No rows may stay beside the new lanes, so a drop would take them all the same. |
+| Stop also at a move within the topic | No rows may stay beside the new lanes, so a drop would take them all the same. [We later did stop there](left-rows-and-debts.md). |
 
 ## What remains
 
 - After a restart of the source that no relay has followed, ids prove nothing. A table that was renamed in that halt counts as gone, and `new-epoch` lists it so before it acts.
-- Rows that an operator has let go, by `resnapshot` or `new-epoch`, are in no topic if their table is dropped before it is live again. So are those of a partition that leaves and joins the same topic.
+- Rows that an operator has let go, by `resnapshot` or `new-epoch`, are in no topic if their table is dropped before it is live again.
 - An operator may give `--emptied` unasked. If that mark is lost with its shard, nothing records it.
 
 ## What the next sweeps found

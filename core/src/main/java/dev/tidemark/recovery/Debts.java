@@ -98,6 +98,12 @@ record Debts(
     if (!earlier.placement().id().equals(table.id()) || lane >= earlier.seqs().size()) {
       earlier = Tombstone.of(table, List.of());
     }
+    boolean mayBeUnreported =
+        sinks != Prospect.Sinks.IN_STEP || mayHaveUnreportedRows(record, epoch);
+    if (last == null && earlier.leftIn(lane).isPresent() && !mayBeUnreported) {
+      // The name is closed, and only a lane that has reported its stop can have been opened.
+      return Optional.empty();
+    }
     Abandoned owed =
         owed(last, earlier.keptIn(lane), settings.ignoresDrops() ? earlier.seqs().get(lane) + 1 : 1)
             .notBelow(last == null ? 0 : last.ownSeq());

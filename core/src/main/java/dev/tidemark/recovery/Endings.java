@@ -1,5 +1,7 @@
 package dev.tidemark.recovery;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
@@ -40,8 +42,11 @@ record Endings(
             .filter(table -> table.placement().shards().stream().anyMatch(shards::contains))
             .map(table ->
                 Tombstone.of(table.placement(), ends(table) ? table.relations() : List.of()));
+    Set<LaneProgress> owing = owingLanes();
     Stream<Tombstone> left =
-        lanes.stream().map(lane -> lane.raise(Tombstone.of(lane.placement(), List.of())));
+        lanes.stream()
+            .filter(lane -> !owing.contains(lane))
+            .map(lane -> lane.raise(Tombstone.of(lane.placement(), List.of())));
     return Stream.of(all, debts.stream().map(Endings::tombstone), left)
         .flatMap(each -> each)
         .toList();
@@ -53,10 +58,15 @@ record Endings(
     Tombstone none = Tombstone.of(debt.capture().placement(), List.of());
     return last == null
         ? none
-        : none.raised(last.lane(), last.seq(), last.earlySeq(), false)
+        : none.raised(
+                last.lane(), last.seq(), last.earlySeq(), last.leavesRows() || last.freshSeq() != 0)
             .keeping(
                 new Tombstone.Kept(
-                    last.lane(), debt.records().fromSeq(), last.seq(), last.digest()));
+                    last.lane(), debt.records().fromSeq(), last.seq(), last.digest(), true));
+  }
+
+  private Set<LaneProgress> owingLanes() {
+    return debts.stream().flatMap(debt -> Stream.ofNullable(debt.last())).collect(toSet());
   }
 
   private boolean ends(TableRecord table) {
@@ -69,13 +79,14 @@ record Endings(
    * else, not even a record in its topic.
    */
   List<Lane> lastReports(ShardProgress report) {
+    Set<LaneProgress> owing = owingLanes();
     return report.lanes().stream()
         .filter(lane -> lane.settings() != null || lane.earlySeq() > lane.placement().baseSeq())
-        .map(lane -> ended(report, lane))
+        .map(lane -> ended(report, lane, owing.contains(lane)))
         .toList();
   }
 
-  private Lane ended(ShardProgress report, LaneProgress lane) {
+  private Lane ended(ShardProgress report, LaneProgress lane, boolean owes) {
     TableName name = lane.placement().table();
     Shape none = new Shape(name, 0, 0, List.of(), List.of(), List.of());
     Settings settings = lane.settings();
@@ -83,12 +94,14 @@ record Endings(
         settings == null
             ? new Capture(none, lane.placement(), Settings.of(Format.JSON), List.of())
             : new Capture(shapes.getOrDefault(name, none), lane.placement(), settings, List.of());
+    // Only a debt takes rows back, so any others stay, whichever table has the name by now.
+    boolean goesOn = present.contains(name) && (owes || !lane.hasRowsInKeyedSinks());
     LaneProgress last =
         lane.state() == TableState.RETIRED
             ? lane
             : lane.cutOff(
                 report.pos(),
-                present.contains(name) ? TableState.PENDING : TableState.RETIRED,
+                goesOn ? TableState.PENDING : TableState.RETIRED,
                 ERROR,
                 debts.stream().anyMatch(debt -> debt.isDoubted() && lane.equals(debt.last())));
     return new Lane(

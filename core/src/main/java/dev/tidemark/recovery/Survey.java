@@ -71,7 +71,7 @@ public record Survey(Config config, Remains remains, Session session) {
         .filter(name ->
             Optional.ofNullable(records.get(name))
                 .map(TableRecord::tombstone)
-                .filter(dead -> !dead.kept().isEmpty())
+                .filter(dead -> !dead.leftRows().isEmpty())
                 .isPresent())
         .forEach(closed::add);
     List<TableName> copied =

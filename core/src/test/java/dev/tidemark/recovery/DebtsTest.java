@@ -16,6 +16,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.recovery.Prospect.Sinks;
 import java.nio.file.Path;
@@ -193,6 +194,49 @@ class DebtsTest {
     LaneProgress asking = LIVE.cutOff(100, TableState.FAILED, "run it with --emptied", false);
 
     assertThat(debts("", asking)).singleElement().matches(Debt::isDoubted);
+  }
+
+  @Test
+  void aClosedNameOwesNothingThoughItsLaneHasNeverBeenReported() {
+    listed.put(ID + 1, TABLE.name());
+    record = record.buried(IGNORING.raise(Tombstone.of(TABLE.placement(), List.of())));
+
+    assertThat(debts(IGNORE).of(reportOfNoLane(), List.of())).isEmpty();
+  }
+
+  @Test
+  void aDebtThatHasNeverBeenReportedIsStillOwedAtTheNextLostHistory() {
+    listed.put(ID, TABLE.name());
+    buryAsANewEpochDoes(LIVE, debts("", LIVE));
+
+    assertThat(debts("").of(reportOfNoLane(), List.of())).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDebtOfAnUnfinishedNewEpochClosesTheNameOnlyIfRowsStay(boolean hasRows) {
+    ScriptedMerger shard = blank(List.of());
+    shard.mark(new Mark.Created(Samples.ignoringDrops(TABLE), false, false, false, null));
+    LaneProgress last = hasRows ? IGNORING : shard.lane();
+    listed.put(ID, TABLE.name());
+    buryAsANewEpochDoes(last, debts(IGNORE, last));
+    listed.clear();
+    buryAsANewEpochDoes(last, debts(IGNORE, last));
+    ScriptedMerger namesake = blank(List.of());
+
+    namesake.mark(new Mark.Revive(record.tombstone().above(5000, false)));
+
+    assertThat(namesake.lane().closed()).isEqualTo(hasRows);
+  }
+
+  private void buryAsANewEpochDoes(LaneProgress last, List<Debt> debts) {
+    new Endings(List.of(0), Set.of(TABLE.name()), Map.of(), debts)
+        .tombstones(List.of(record), List.of(last))
+        .forEach(dead -> record = record.buried(dead));
+  }
+
+  private static ShardProgress reportOfNoLane() {
+    return ShardProgress.ending(0, 1, 100, 0, LIVE).withLanes(List.of());
   }
 
   private ScriptedMerger blank(List<Debt> debts) {

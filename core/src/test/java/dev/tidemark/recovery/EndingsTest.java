@@ -8,6 +8,7 @@ import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.TableRecord;
@@ -51,6 +52,18 @@ class EndingsTest {
         .flatExtracting(lane -> requireNonNull(lane.lastReport()).lanes())
         .extracting(LaneProgress::earlySeq)
         .containsExactly(1L);
+  }
+
+  @Test
+  void aLaneWhoseRowsStayEndsAsRetiredThoughANamesakeHasJustCome() {
+    LaneProgress lane =
+        Samples.live(Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM), 5);
+    Endings endings = new Endings(List.of(0), Set.of(MOVING.name()), Map.of(), List.of());
+
+    assertThat(endings.lastReports(ShardProgress.ending(0, 1, 200, 0, lane)))
+        .flatExtracting(ended -> requireNonNull(ended.lastReport()).lanes())
+        .extracting(LaneProgress::state)
+        .containsExactly(TableState.RETIRED);
   }
 
   private static boolean isBuriedWith(List<Integer> blank) {

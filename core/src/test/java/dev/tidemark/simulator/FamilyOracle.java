@@ -79,14 +79,17 @@ final class FamilyOracle implements Judge {
   /** The placements whose table was to be copied again into the same topic, so their rows go. */
   private final Set<Placement.Id> rejoined = new HashSet<>();
 
-  /** The placements whose table was to be copied again under another name or topic. */
+  /** The placements whose table was to be copied again in other lanes. */
   private final Set<Placement.Id> recopied = new HashSet<>();
+
+  /** For each lane, the positions of the marks that said so, since it last retired. */
+  private final Map<Placement.Slot, TreeSet<Long>> recopyMarks = new HashMap<>();
+
+  /** For each shard, the position of the transaction that its journal has last begun. */
+  private final Map<Integer, Long> begun = new HashMap<>();
 
   /** The placements that an operator has had read again. */
   private final Set<Placement.Id> approved = new HashSet<>();
-
-  /** The placements that have waited for an operator. */
-  private final Set<Placement.Id> stopped = new HashSet<>();
 
   /** By relation, the last record that has emptied one of its lanes. */
   private final Map<Long, Oracle.Sent> emptyings = new TreeMap<>();
@@ -160,14 +163,12 @@ final class FamilyOracle implements Judge {
     }
     checkLabel(run, sent, previous);
     if (LabelOracle.isEmptying(row.origin())) {
-      emptyings.put(captures.apply(sent).shape().relation(), sent);
+      emptyings.put(relationOfRemovedRow(sent), sent);
       require(
           !setup.ignoresDrops()
               || hasLost
-              || !recopied.contains(placement.id())
-              || approved.contains(placement.id())
-              || (rejoined.contains(placement.id())
-                  && (!stopped.contains(placement.id()) || hasBeenDropped(sent))),
+              || recopyMarksOf(placement.slot(sent.id().lane())).floor(row.pos()) == null
+              || approved.contains(placement.id()),
           "a rename or a move deletes rows unasked: %s",
           sent);
     }
@@ -213,9 +214,16 @@ final class FamilyOracle implements Judge {
         sent);
   }
 
-  private boolean hasBeenDropped(Oracle.Sent sent) {
-    long relation = captures.apply(sent).shape().relation();
-    return database.relations.stream().noneMatch(table -> table.id == relation);
+  /** The deletes that open a closed name are written with the capture of the next table. */
+  private long relationOfRemovedRow(Oracle.Sent sent) {
+    Slice before = sent.row().before();
+    Oracle.Sent bringer =
+        records(sent.id()).reversed().stream()
+            .filter(one -> one.placement().topic().equals(sent.placement().topic()))
+            .filter(one -> before != null && before.equals(one.row().after()))
+            .findFirst()
+            .orElse(sent);
+    return captures.apply(bringer).shape().relation();
   }
 
   private void checkLabel(Run run, Oracle.Sent sent, Oracle.Sent previous) {
@@ -279,9 +287,14 @@ final class FamilyOracle implements Judge {
           && retire.cause() == Cause.REJOIN) {
         rejoined.add(retire.placement().id());
       }
+      if (entry instanceof Entry.Begin begin) {
+        begun.put(shard, begin.pos());
+      }
       if (entry instanceof Entry.Marked(long _, Mark.Retire retire)
-          && retire.cause() == Cause.RECOPY) {
-        recopied.add(retire.placement().id());
+          && (retire.cause() == Cause.RECOPY || retire.cause() == Cause.REJOIN)) {
+        Placement old = retire.placement();
+        recopied.add(old.id());
+        old.lanesIn(shard).forEach(lane -> recopyMarksOf(old.slot(lane)).add(begun.get(shard)));
       }
       if (entry instanceof Entry.Marked(long _, Mark.ForTable mark)
           && (mark instanceof Mark.Resnapshot || mark instanceof Mark.FreshCopy)) {
@@ -307,8 +320,8 @@ final class FamilyOracle implements Judge {
           lane.state() != TableState.FAILED || lane.retry() || mayStop(lane),
           "failed: %s",
           lane.error());
-      if (ResnapshotCommand.awaitsApproval(lane)) {
-        stopped.add(lane.placement().id());
+      if (lane.state() == TableState.RETIRED) {
+        recopyMarksOf(lane.slot()).headSet(report.pos(), true).clear();
       }
       if (lane.freshSeq() > 0 || lane.state() == TableState.RETIRED) {
         dropEmptiedRows(lane.placement(), lane.lane(), lane.firstSeq() - 1);
@@ -323,6 +336,10 @@ final class FamilyOracle implements Judge {
         world.count("live after a move");
       }
     }
+  }
+
+  private TreeSet<Long> recopyMarksOf(Placement.Slot lane) {
+    return recopyMarks.computeIfAbsent(lane, _ -> new TreeSet<>());
   }
 
   private boolean mayStop(LaneProgress lane) {

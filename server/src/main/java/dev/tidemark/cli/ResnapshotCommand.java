@@ -38,6 +38,13 @@ final class ResnapshotCommand implements Runnable {
     Remedy remedy = emptied ? Remedy.EMPTIED : fresh ? Remedy.FRESH : Remedy.REPAIR;
     try (Control control = new Control(config.loadRunning())) {
       List<Placement> tables = control.tables(request.tables());
+      for (Placement table : tables) {
+        if (control.ignoresDrops(table)) {
+          terminal.say(
+              "Drop %s only once it is live. Rows that are deleted for a new copy are in no topic until then, despite on_drop = \"ignore\"."
+                  .formatted(table.table()));
+        }
+      }
       control.resnapshot(tables, remedy, request.timeout());
       terminal.say("Reading " + Units.count(tables.size(), "table") + " again.");
     }

@@ -60,6 +60,12 @@ public final class Control implements AutoCloseable {
     return TableChoice.among(config, captured, names);
   }
 
+  /** Whether it has been started under {@code on_drop = "ignore"}, or is to be. */
+  public boolean ignoresDrops(Placement table) {
+    return anyLane(table, LaneProgress::ignoresDrops)
+        || config.ignoresDrops(table.table(), table.parents(), List.of());
+  }
+
   /** Where this table is now, if it has moved. */
   public Placement latest(Placement table) {
     return reader.placements().getOrDefault(table.table().toString(), table);

@@ -167,7 +167,7 @@ class FamiliesIT {
   @Test
   void aRenamedRootThatIgnoresDropsMovesItsRowsOnlyWhenAskedAndKeepsThoseOfADropMeanwhile() {
     server.execute("ALTER TABLE moved RENAME TO moved_on");
-    sinks.awaitInStatus("another name or topic", 2);
+    sinks.awaitInStatus("a new name, topic or attachment", 2);
 
     server.execute("DROP TABLE moved_a");
     rig.run("resnapshot", "public.moved_b").succeeded();

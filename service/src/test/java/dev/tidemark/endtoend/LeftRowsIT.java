@@ -49,6 +49,33 @@ class LeftRowsIT {
     sinks.assertHas("root", "2a", "3b");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newBoundsDeleteNoRowUnaskedIfDropsAreIgnored(boolean dropped) {
+    rig.set("tables.\"public.root\".on_drop", "ignore");
+    start();
+    server.execute(
+        """
+        ALTER TABLE root DETACH PARTITION root_a; DELETE FROM root_a WHERE id = 1;
+        ALTER TABLE root ATTACH PARTITION root_a FOR VALUES IN (2, 9)
+        """);
+    sinks.awaitInStatus("a new name, topic or attachment", 1);
+    if (dropped) {
+      server.execute("DROP TABLE root_a");
+      rig.watch()
+          .await(
+              "its new lane has ended",
+              () -> lanes().anyMatch(lane -> lane.state() == TableState.RETIRED));
+    }
+    sinks.awaitInStatus("a new name, topic or attachment", 1);
+    assertThat(recordsOfTheFirstPartition()).hasSize(2);
+
+    assertThat(rig.run("resnapshot", "root_a").succeeded().out())
+        .contains("Drop public.root_a only once it is live");
+
+    sinks.assertHas("root", dropped ? new String[] {"3b"} : new String[] {"2a", "3b"});
+  }
+
   @Test
   void anIgnoredDropStopsANamesakeUntilAFreshCopy() {
     rig.set("tables.\"public.root\".on_drop", "ignore");

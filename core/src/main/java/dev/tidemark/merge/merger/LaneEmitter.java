@@ -144,6 +144,11 @@ final class LaneEmitter {
     }
   }
 
+  /** Its records since the first seq have only deleted rows that it never counted. */
+  void countNoRows() {
+    digest = Digest.EMPTY;
+  }
+
   void countAfresh() {
     largeRows = false;
     digest = Digest.EMPTY;

@@ -241,6 +241,9 @@ final class LaneMerger {
     if (corrections != null) {
       corrections.finish();
     }
+    if (copy.abandoned().isPresent()) {
+      output.emitter.countNoRows();
+    }
     if (copy.isComplete()) {
       covered(lane, copy);
     }

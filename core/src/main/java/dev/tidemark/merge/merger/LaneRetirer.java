@@ -8,7 +8,7 @@ import java.util.Optional;
 /** Obeys a retire mark, as its {@link RetirePlan} says. */
 final class LaneRetirer {
   private static final String AWAITS_APPROVAL =
-      "it has another name or topic, and on_schema_change is \"stop\"; drop it only once it is live there, as its rows are deleted here when you run tidemark resnapshot";
+      "it is to be copied again for a new name, topic or attachment, and on_schema_change is \"stop\"; drop it only once it is live again, as its rows are deleted here when you run tidemark resnapshot";
 
   private LaneRetirer() {}
 
@@ -59,8 +59,7 @@ final class LaneRetirer {
         output.owesARecopy(),
         output.hasUntouchedRows()
             && output.capture().settings().stopOnSchemaChange()
-            && !lane.work().approved(),
-        lane.work().awaitsOperator());
+            && !lane.work().approved());
   }
 
   private static boolean heeds(LaneState lane, Mark.Retire retire) {

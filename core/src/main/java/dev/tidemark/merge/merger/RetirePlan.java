@@ -33,7 +33,6 @@ sealed interface RetirePlan {
    * @param owed whether a truncate, a rename or an earlier mark has called for their deletes
    * @param owesARecopy whether the log showed one of those before a history was lost
    * @param needsApproval whether it is to stop before DDL takes rows that it has
-   * @param stopped whether it awaits an operator already
    */
   record Facts(
       boolean ignoresDrops,
@@ -42,8 +41,7 @@ sealed interface RetirePlan {
       boolean whole,
       boolean owed,
       boolean owesARecopy,
-      boolean needsApproval,
-      boolean stopped) {}
+      boolean needsApproval) {}
 
   static RetirePlan of(Facts lane, Cause cause) {
     boolean gone = hasGone(lane, cause);
@@ -53,9 +51,8 @@ sealed interface RetirePlan {
     if ((!cause.takesRows() || lane.ofAnEarlierTable()) && !lane.owed()) {
       return new Leave();
     }
-    // A move within the topic begins no wait, but ends none that a rename has begun.
-    boolean waits = cause == Cause.RECOPY || (cause == Cause.REJOIN && lane.stopped());
-    if (waits && lane.ignoresDrops() && lane.needsApproval()) {
+    boolean isCopiedAgain = cause == Cause.RECOPY || cause == Cause.REJOIN;
+    if (isCopiedAgain && lane.ignoresDrops() && lane.needsApproval()) {
       return new Stop();
     }
     return new Empty(Origin.ofRemoval(gone, lane.whole()));

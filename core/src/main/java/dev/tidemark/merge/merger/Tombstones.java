@@ -113,7 +113,7 @@ final class Tombstones {
       }
       // Rows that were left stand until this table starts, which it may never do.
       Optional<Tombstone.Kept> left =
-          tombstone.keptIn(lane.index).filter(kept -> kept.seq() == seq);
+          tombstone.leftIn(lane.index).filter(kept -> kept.seq() == seq);
       left.ifPresent(_ -> lane.output.findLeftRows());
       emitter.restore(
           left.map(kept -> new LaneEmitter.Saved(seq, earlySeq, kept.firstSeq(), kept.digest()))

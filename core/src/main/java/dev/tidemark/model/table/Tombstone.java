@@ -18,8 +18,7 @@ import java.util.stream.Stream;
  * @param relations those that had the name, none of which exists any more
  * @param seqs by lane, the last that was used, as are {@code earlySeqs}
  * @param leavesRows whether consumers may still hold rows of it
- * @param kept how the lanes that leave rows have counted them. In a debezium topic, these close the
- *     name.
+ * @param kept how the lanes that leave or owe rows have counted them
  */
 public record Tombstone(
     Placement placement,
@@ -30,8 +29,23 @@ public record Tombstone(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Kept> kept) {
 
-  /** The lane's records from {@code firstSeq} to {@code seq} add up to {@code digest}. */
-  public record Kept(int lane, long firstSeq, long seq, Digest digest) {}
+  /**
+   * The lane's records from {@code firstSeq} to {@code seq} add up to {@code digest}.
+   *
+   * @param owed whether a lost history has made them a debt. Otherwise they stay, and in a debezium
+   *     topic they close the name.
+   */
+  public record Kept(
+      int lane,
+      long firstSeq,
+      long seq,
+      Digest digest,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owed) {
+    /** For rows that stay. */
+    public Kept(int lane, long firstSeq, long seq, Digest digest) {
+      this(lane, firstSeq, seq, digest, false);
+    }
+  }
 
   /** One that has used no seq. */
   public static Tombstone of(Placement placement, List<Long> relations) {
@@ -66,15 +80,18 @@ public record Tombstone(
             kept.stream().filter(own -> own.lane() != lane || own.seq() >= seq).toList());
   }
 
-  /** As this, with these rows, unless their lane has gone further or is counted already. */
+  /**
+   * As this, with these rows, unless their lane has gone further or is counted already. A debt can
+   * be forgiven, so rows that stay replace those that were owed.
+   */
   public Tombstone keeping(Kept rows) {
     if (rows.lane() >= seqs.size()
         || rows.seq() != seqs.get(rows.lane())
-        || keptIn(rows.lane()).isPresent()) {
+        || keptIn(rows.lane()).filter(known -> rows.owed() || !known.owed()).isPresent()) {
       return this;
     }
     List<Kept> all =
-        Stream.concat(kept.stream(), Stream.of(rows))
+        Stream.concat(kept.stream().filter(own -> own.lane() != rows.lane()), Stream.of(rows))
             .sorted(Comparator.comparingInt(Kept::lane))
             .toList();
     return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, all);
@@ -82,6 +99,15 @@ public record Tombstone(
 
   public Optional<Kept> keptIn(int lane) {
     return kept.stream().filter(rows -> rows.lane() == lane).findFirst();
+  }
+
+  /** The rows that stay in its topic. */
+  public List<Kept> leftRows() {
+    return kept.stream().filter(rows -> !rows.owed()).toList();
+  }
+
+  public Optional<Kept> leftIn(int lane) {
+    return keptIn(lane).filter(rows -> !rows.owed());
   }
 
   public Tombstone withRelations(List<Long> others) {
@@ -95,7 +121,7 @@ public record Tombstone(
       return this;
     }
     Tombstone lifted = and(base(placement, seqBase, mayLeaveRows));
-    for (Kept rows : kept) {
+    for (Kept rows : leftRows()) {
       // Those rows can no longer be counted, but they still close the name.
       lifted = lifted.keeping(new Kept(rows.lane(), seqBase + 1, seqBase, Digest.EMPTY));
     }

@@ -125,6 +125,23 @@ class ClosedNamesTest {
   }
 
   @Test
+  void aMoveWithinTheTopicDeletesNoRowUntilAnOperatorAsks() {
+    shard.goLiveWithARow(STOPPING);
+    Mark rejoin = Mark.Retire.ofMove(TABLE, true, Cause.REJOIN);
+    shard.mark(rejoin);
+    assertThat(shard.lane().error()).contains("its rows are deleted here");
+
+    drop();
+    shard.mark(rejoin);
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(shard.records).containsExactly("change 1");
+
+    shard.mark(new Mark.Resnapshot(TABLE));
+    shard.mark(rejoin);
+    assertThat(shard.lane().retracting()).isTrue();
+  }
+
+  @Test
   void aRenameWaitsOnThoughANamesakeJoinsTheSameTopic() {
     shard.goLiveWithARow(STOPPING);
     retire(true);

@@ -3,7 +3,6 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Samples;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a debezium lane reports while a fresh copy deletes its rows. */
 class FreshCopyReportsTest {
   @Test
-  @KnownIssue("it counts from the fresh copy's first seq, and so only the deletes")
   void theReportedRowsNeverFallBelowZeroDuringAFreshCopy(@TempDir Path spills) {
     Capture table = Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM);
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
@@ -24,6 +22,7 @@ class FreshCopyReportsTest {
 
     shard.retractSome(Samples.image("1"));
 
-    assertThat(shard.lane().digest().rows()).isNotNegative();
+    assertThat(shard.lane().digest().holdsNoRows()).isTrue();
+    assertThat(shard.lane().retracting()).isTrue();
   }
 }

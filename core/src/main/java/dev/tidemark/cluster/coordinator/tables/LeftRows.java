@@ -46,10 +46,15 @@ final class LeftRows {
   TableRecord inherit(TableRecord before, TableRecord moved, Config config) {
     Placement next = moved.placement();
     Stream<LaneProgress> left = Stream.empty();
+    Stream<Tombstone.Kept> unreported = Stream.empty();
     if (before.placement().topic().equals(next.topic())) {
-      left =
-          progress.lanes(before.placement()).stream()
-              .filter(lane -> staysIn(before, moved, lane, config));
+      List<LaneProgress> lanes = progress.lanes(before.placement());
+      left = lanes.stream().filter(lane -> staysIn(before, moved, lane, config));
+      // A lost history leaves no lane to rows that stay, so only the tombstone has them.
+      unreported =
+          Stream.ofNullable(before.tombstone())
+              .flatMap(dead -> dead.leftRows().stream())
+              .filter(rows -> lanes.stream().noneMatch(lane -> lane.lane() == rows.lane()));
     } else if (before.earlier().stream().anyMatch(old -> old.topic().equals(next.topic()))) {
       Stream<LaneProgress> unforgotten =
           before.earlier().stream()
@@ -59,10 +64,14 @@ final class LeftRows {
           Stream.concat(lastReports(next).stream(), unforgotten)
               .filter(lane -> lane.closed() || hasEndedWithRows(lane));
     }
-    return moved.keeping(
+    Stream<Tombstone.Kept> reported =
         left.filter(lane -> lane.settings() == null || lane.settings().format().hasKeyedSinks())
             .map(lane ->
-                new Tombstone.Kept(lane.lane(), lane.firstSeq(), next.baseSeq(), lane.digest()))
+                new Tombstone.Kept(lane.lane(), lane.firstSeq(), lane.seq(), lane.digest()));
+    return moved.keeping(
+        Stream.concat(reported, unreported)
+            .map(rows ->
+                new Tombstone.Kept(rows.lane(), rows.firstSeq(), next.baseSeq(), rows.digest()))
             .toList());
   }
 

@@ -168,6 +168,21 @@ class LeftRowsTest {
     assertThat(movedBackTo(ended.placement()).kept()).hasSize(1);
   }
 
+  @Test
+  void aNameThatMovesWithinItsTopicStaysClosedThoughANewEpochHasLeftItNoLane() {
+    LaneProgress ended = retired(3);
+    Placement old = ended.placement();
+    TableRecord closed = world.tables().get(OLD).buried(ended.raise(Tombstone.of(old, List.of())));
+    world.lanes.remove(OLD);
+
+    TableRecord moved =
+        new LeftRows(new Placements(world, 1), world)
+            .inherit(closed, closed.movedTo(old, TableRecord.Leaving.DELETE, 2000), config(""));
+
+    assertThat(moved.tombstone().kept())
+        .containsExactly(new Tombstone.Kept(0, 1, 2000, ended.digest()));
+  }
+
   /** What the name's lanes go on from, once it has left this placement's topic and come back. */
   private Tombstone movedBackTo(Placement old) {
     TableRecord away =

@@ -1,0 +1,31 @@
+# Rows that stay, and rows that are owed
+
+## The problem
+
+We ran only the simulator's runs with partitions, and traced each failure. Two cases under `on_drop = "ignore"` were also [left open](what-a-debt-carries.md#what-remains).
+
+| seed | cause |
+|---|---|
+| 7731 | **A needless stop.** `new-epoch` noted a debt in the tombstone, and failed. Its second run found the table gone and made no debt. The note then passed for rows that stay, and closed the name of a table that never had a row. |
+| 26591 | **Rows that were to stay were deleted.** The reverse: a closed name had no report yet, and a second lost history took the note of its rows for that of a debt. |
+| 26591, 31076 | **A namesake went live beside a dropped table's rows.** A lost history gives such rows no lane, and a move within the topic looked for them only in the lanes. |
+| 2051 | The oracle's. The deletes that open a closed name carry the next table's capture, so it blamed a table that no DDL had met. |
+| 16271 | The oracle's. It held a rename against the name for good, and so against a later table whose own `TRUNCATE` called for the deletes. |
+
+## The rules
+
+1. **A tombstone says whether its rows stay or are owed.** One field had served both. Only rows that stay close a name, and they never become a debt for want of a report.
+   If Kafka may have lost records, a report is no proof, and they do become one. A note of an earlier release counts as rows that stay, as it did.
+2. **A lane with keyed rows and no debt ends as `retired`.** That had gone by the list that `new-epoch` showed, which a namesake can overtake.
+3. **A move takes over all rows that stay in its topic,** whether a lane or only the tombstone counts them.
+4. **Under `"ignore"`, every move waits for an operator,** also one within the topic. That removed a special case from `RetirePlan`, and an excuse from the oracle.
+
+## What a drop can still take under `"ignore"`
+
+| case | what the operator is told first |
+|---|---|
+| A drop after `resnapshot`, before the table is live | The command says so for each such table, before it writes its mark. The error of a rename or a move says so too. To keep those rows would need the swap across placements again. |
+| A drop of a partition that waits to move within its topic | It takes nothing. The table stays failed until `resnapshot` deletes the rows, which its error says. We did not let the drop end that wait: the new lanes exist by then, and would not know that the name is closed. |
+| A rename in a halt, after a restart of the source | It takes nothing, as the mistake is on the side of keeping. The old name gets no debt (`DebtsTest.afterARestoreAnIdUnderAnotherNameProvesNoRename`), and `new-epoch` lists it among those left as they are. The new name is copied, or stops if both share a root's topic. Trusting the id would delete a dropped table's only rows wherever a restore has given that id to another. |
+
+Rule 4 costs a stop where a default partition with rows joins its topic again, after a sibling has gone with no word in the log.
