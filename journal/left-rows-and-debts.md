@@ -11,12 +11,15 @@ We ran only the simulator's runs with partitions, and traced each failure. Two c
 | 26591, 31076 | **A namesake went live beside a dropped table's rows.** A lost history gives such rows no lane, and a move within the topic looked for them only in the lanes. |
 | 2051 | The oracle's. The deletes that open a closed name carry the next table's capture, so it blamed a table that no DDL had met. |
 | 16271 | The oracle's. It held a rename against the name for good, and so against a later table whose own `TRUNCATE` called for the deletes. |
+| 33411 | Our own first fix of 7731, under which no note of a debt closed a name. A debt that is forgiven before its first report has no other trace. |
+| 20496 | **Rows stayed, and the name was open.** A lane had begun to delete a debt, so it counted no rows. Its table was dropped, and a second lost history forgave the debt. |
+| 19366 | The same, after a move away and back. A forgiven debt had closed the lane, which had never been started, so a lost history gave it no last report. |
 
 ## The rules
 
-1. **A tombstone says whether its rows stay or are owed.** One field had served both. Only rows that stay close a name, and they never become a debt for want of a report.
+1. **A tombstone says whether its rows stay or are owed.** One field had served both. Rows that stay never become a debt for want of a report. A debt that no lane has any more closes the name only if the tombstone leaves rows.
    If Kafka may have lost records, a report is no proof, and they do become one. A note of an earlier release counts as rows that stay, as it did.
-2. **A lane with keyed rows and no debt ends as `retired`.** That had gone by the list that `new-epoch` showed, which a namesake can overtake.
+2. **A lane with no debt leaves whatever it counts or owes.** It ends as `retired`, with a last report. Its state had gone by the list that `new-epoch` showed, which a namesake can overtake.
 3. **A move takes over all rows that stay in its topic,** whether a lane or only the tombstone counts them.
 4. **Under `"ignore"`, every move waits for an operator,** also one within the topic. That removed a special case from `RetirePlan`, and an excuse from the oracle.
 

@@ -100,8 +100,9 @@ record Debts(
     }
     boolean mayBeUnreported =
         sinks != Prospect.Sinks.IN_STEP || mayHaveUnreportedRows(record, epoch);
-    if (last == null && earlier.leftIn(lane).isPresent() && !mayBeUnreported) {
-      // The name is closed, and only a lane that has reported its stop can have been opened.
+    boolean isClosed = earlier.keptIn(lane).filter(rows -> !rows.owed()).isPresent();
+    if (last == null && isClosed && !mayBeUnreported) {
+      // Only a lane that has reported its stop can have had its name opened.
       return Optional.empty();
     }
     Abandoned owed =

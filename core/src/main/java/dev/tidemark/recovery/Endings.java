@@ -81,7 +81,10 @@ record Endings(
   List<Lane> lastReports(ShardProgress report) {
     Set<LaneProgress> owing = owingLanes();
     return report.lanes().stream()
-        .filter(lane -> lane.settings() != null || lane.earlySeq() > lane.placement().baseSeq())
+        .filter(lane ->
+            lane.settings() != null
+                || lane.earlySeq() > lane.placement().baseSeq()
+                || (lane.leavesRows() && !owing.contains(lane)))
         .map(lane -> ended(report, lane, owing.contains(lane)))
         .toList();
   }
@@ -95,7 +98,7 @@ record Endings(
             ? new Capture(none, lane.placement(), Settings.of(Format.JSON), List.of())
             : new Capture(shapes.getOrDefault(name, none), lane.placement(), settings, List.of());
     // Only a debt takes rows back, so any others stay, whichever table has the name by now.
-    boolean goesOn = present.contains(name) && (owes || !lane.hasRowsInKeyedSinks());
+    boolean goesOn = present.contains(name) && (owes || !lane.leavesRows());
     LaneProgress last =
         lane.state() == TableState.RETIRED
             ? lane

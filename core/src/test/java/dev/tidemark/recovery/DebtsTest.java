@@ -229,6 +229,19 @@ class DebtsTest {
     assertThat(namesake.lane().closed()).isEqualTo(hasRows);
   }
 
+  @Test
+  void aDebtThatIsForgivenBeforeItWasEverReportedClosesTheName() {
+    listed.put(ID, TABLE.name());
+    buryAsANewEpochDoes(IGNORING, debts(IGNORE, IGNORING));
+    listed.clear();
+    assertThat(debts(IGNORE).of(reportOfNoLane(), List.of())).isEmpty();
+    ScriptedMerger namesake = blank(List.of());
+
+    namesake.mark(new Mark.Revive(record.tombstone()));
+
+    assertThat(namesake.lane().closed()).isTrue();
+  }
+
   private void buryAsANewEpochDoes(LaneProgress last, List<Debt> debts) {
     new Endings(List.of(0), Set.of(TABLE.name()), Map.of(), debts)
         .tombstones(List.of(record), List.of(last))

@@ -11,7 +11,9 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,6 +66,32 @@ class EndingsTest {
         .flatExtracting(ended -> requireNonNull(ended.lastReport()).lanes())
         .extracting(LaneProgress::state)
         .containsExactly(TableState.RETIRED);
+  }
+
+  @Test
+  void aDebtOfUncountedRowsThatIsNotRenewedClosesTheNameAndSaysSoInALastReport() {
+    Placement table = Samples.placement("p", "t", 0);
+    LaneProgress owing = LaneProgress.ofDoubt(table, 0);
+    Endings endings = new Endings(List.of(0), Set.of(), Map.of(), List.of());
+
+    assertThat(endings.tombstones(List.of(), List.of(owing)))
+        .flatExtracting(Tombstone::leftRows)
+        .hasSize(1);
+    assertThat(endings.lastReports(ShardProgress.ending(0, 1, 200, 0, owing)))
+        .flatExtracting(ended -> requireNonNull(ended.lastReport()).lanes())
+        .singleElement()
+        .matches(LaneProgress::closed);
+  }
+
+  @Test
+  void aClosedLaneGetsALastReportThoughItWasNeverStarted(@TempDir Path spills) {
+    LaneProgress left =
+        Samples.live(Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM), 5);
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(new Mark.Revive(left.raise(Tombstone.of(left.placement(), List.of()))));
+    Endings endings = new Endings(List.of(0), Set.of(), Map.of(), List.of());
+
+    assertThat(endings.lastReports(ShardProgress.ending(0, 1, 200, 0, shard.lane()))).hasSize(1);
   }
 
   private static boolean isBuriedWith(List<Integer> blank) {

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -83,7 +84,7 @@ final class FamilyOracle implements Judge {
   private final Set<Placement.Id> recopied = new HashSet<>();
 
   /** For each lane, the positions of the marks that said so, since it last retired. */
-  private final Map<Placement.Slot, TreeSet<Long>> recopyMarks = new HashMap<>();
+  private final Map<Placement.Slot, NavigableSet<Long>> recopyMarks = new HashMap<>();
 
   /** For each shard, the position of the transaction that its journal has last begun. */
   private final Map<Integer, Long> begun = new HashMap<>();
@@ -338,7 +339,7 @@ final class FamilyOracle implements Judge {
     }
   }
 
-  private TreeSet<Long> recopyMarksOf(Placement.Slot lane) {
+  private NavigableSet<Long> recopyMarksOf(Placement.Slot lane) {
     return recopyMarks.computeIfAbsent(lane, _ -> new TreeSet<>());
   }
 

@@ -235,7 +235,7 @@ public record LaneProgress(
         null,
         null,
         ownSeq,
-        closed,
+        closed || (last == TableState.RETIRED && owesOldKeys()),
         owedRelation,
         byPage,
         recopy);
@@ -323,9 +323,9 @@ public record LaneProgress(
     return state.hasCopy() && !paused;
   }
 
-  /** Whether consumers may hold rows of a retired lane. */
+  /** Whether consumers may hold rows of it, if it ends now. */
   public boolean leavesRows() {
-    return closed || !digest.holdsNoRows();
+    return closed || !digest.holdsNoRows() || owesOldKeys();
   }
 
   /** The tombstone with this lane counted. What a fresh copy has given up is in no digest. */

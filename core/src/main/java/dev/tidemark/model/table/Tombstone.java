@@ -101,13 +101,16 @@ public record Tombstone(
     return kept.stream().filter(rows -> rows.lane() == lane).findFirst();
   }
 
-  /** The rows that stay in its topic. */
+  /**
+   * The rows that stay in its topic unless a lane owes them. A debt that no lane has any more was
+   * forgiven, and may have been of no rows at all.
+   */
   public List<Kept> leftRows() {
-    return kept.stream().filter(rows -> !rows.owed()).toList();
+    return kept.stream().filter(rows -> !rows.owed() || leavesRows).toList();
   }
 
   public Optional<Kept> leftIn(int lane) {
-    return keptIn(lane).filter(rows -> !rows.owed());
+    return leftRows().stream().filter(rows -> rows.lane() == lane).findFirst();
   }
 
   public Tombstone withRelations(List<Long> others) {

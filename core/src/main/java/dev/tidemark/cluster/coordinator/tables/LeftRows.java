@@ -77,7 +77,7 @@ final class LeftRows {
 
   /** Whether the lane has rows that the move's mark will not take. */
   private boolean staysIn(TableRecord before, TableRecord moved, LaneProgress lane, Config config) {
-    if (lane.closed() || !(lane.leavesRows() || lane.owesOldKeys())) {
+    if (lane.closed() || !lane.leavesRows()) {
       return lane.closed();
     }
     return moved.leaving() == Leaving.ABANDON
