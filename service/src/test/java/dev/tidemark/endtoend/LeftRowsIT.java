@@ -61,13 +61,16 @@ class LeftRowsIT {
         """);
     sinks.awaitInStatus("a new name, topic or attachment", 1);
     if (dropped) {
+      long stoppedAt = lanes().mapToLong(LaneProgress::generation).max().orElseThrow();
       server.execute("DROP TABLE root_a");
       rig.watch()
           .await(
-              "its new lane has ended",
-              () -> lanes().anyMatch(lane -> lane.state() == TableState.RETIRED));
+              "it has seen the drop, and waits on",
+              () ->
+                  lanes()
+                      .filter(lane -> lane.state() == TableState.FAILED)
+                      .anyMatch(lane -> lane.generation() > stoppedAt));
     }
-    sinks.awaitInStatus("a new name, topic or attachment", 1);
     assertThat(recordsOfTheFirstPartition()).hasSize(2);
 
     assertThat(rig.run("resnapshot", "root_a").succeeded().out())
