@@ -259,6 +259,7 @@ No sweep of 0 to 99,999 ran to its end. The machine had a load of over 100, and 
 | 8a8c549b | 0 to 29,999 | 9 |
 | 1adf9584 | An estimated 65,000 of the 100,000, by its CPU time | 11 |
 | a3bd379c, with undecodable commits in every seed | 0 to 13,999 | 8 |
+| Just before 145ce2f9, with all the fixes below | 0 to 7,999, families included | 2 |
 
 | seeds | cause | fix |
 |---|---|---|
@@ -276,6 +277,8 @@ Each of those passed at its own commit with only the fixes applied, but for the 
 |---|---|
 | 452 | The oracle's. It learns a lane function from the first record that uses it. One shard reported past a change before the other had emitted it. We saw that event come. |
 | 3552, 4065 | Only with undecodable commits. One hides a table's new key, so its early events go on being dealt out as keyless, and the oracle goes by the key. |
+| 354 | The simulator's. It shows a schema record before its commit, even that of a fenced owner from an earlier epoch. The oracle then altered rows by stale names. The seed passes if `SimulatedShardLog.schema` asks `isOwner()`. |
+| 1850 | A repair after a rewrite that the simulator had not recorded. 4e5b7329 records those; the seed was not run with it. |
 | 4439 | The simulated relay sent about one change a batch, at half the rate of the writes. The copy was still advancing at the limit. |
 | 6226, 19512 | Needless stops, now in [the open bugs](../docs/open-bugs.md). |
 | 4290 | A table failed for lost records after its topic's records were deleted and Kafka was restored. It looks like the open bug of a retention and a restart, and was not traced to its end. |
