@@ -23,6 +23,20 @@ We ran only the simulator's runs with partitions, and traced each failure. Two c
 3. **A move takes over all rows that stay in its topic,** whether a lane or only the tombstone counts them.
 4. **Under `"ignore"`, every move waits for an operator,** also one within the topic. That removed a special case from `RetirePlan`, and an excuse from the oracle.
 
+## What was swept
+
+These are the runs with partitions among seeds 0 to 99,999. The machine was overloaded, so no commit had the whole range.
+
+| code | runs | failures |
+|---|---|---|
+| Before these fixes | all, below 55,000 | 2051, 7731, 16271, 26591, 31076 |
+| The first fixes | all under `"ignore"` | 19366, 20496, 33411 |
+| All fixes | `debezium` under `"delete"`, below 50,000 | none |
+| All fixes | under `"ignore"`, from 15,000 to 65,000 | 49791 |
+
+Seed 49791 is the simulator's. It stores a lane's last report only once the commit has been answered, and that answer was lost. Kafka has the report in the same transaction.
+The seed passes if the simulator stores it with the commit.
+
 ## What a drop can still take under `"ignore"`
 
 | case | what the operator is told first |
