@@ -282,3 +282,5 @@ Each of those passed at its own commit with only the fixes applied, but for the 
 | 4439 | The simulated relay sent about one change a batch, at half the rate of the writes. The copy was still advancing at the limit. |
 | 6226, 19512 | Needless stops, now in [the open bugs](../docs/open-bugs.md). |
 | 4290 | A table failed for lost records after its topic's records were deleted and Kafka was restored. It looks like the open bug of a retention and a restart, and was not traced to its end. |
+
+Two changes to the simulator are kept as patches, as neither was run over enough seeds to land: [undecodable commits in every seed](undecodable-commits-in-all-seeds.patch), with which 452, 3552, 4065, 4439 and 6226 fail, and [last reports with their commit](last-reports-with-their-commit.patch), which mends family seed 49791.

@@ -70,8 +70,7 @@ class FamilyShortcutsTest {
 
   @Test
   void aNamesakeStartsAboveTheRowsThatWereLeft() throws Exception {
-    assertCaughtAs(
-        "its sink has also", "merge/merger/LaneStarter", "output.isClosedTo(next)", "false");
+    assertCaughtAs("its sink has also", "merge/merger/StartPlan", "new Stop()", "new Copy()");
   }
 
   @Test
