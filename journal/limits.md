@@ -91,7 +91,7 @@ Both of those tests now pass, the first as `anUndecodableCommitCostsNoLaterCommi
 | The role has lost a right since the slot's `restart_lsn`. | This is the accepted case of a pipeline that excludes something. The lost transaction may hold the `REVOKE`, and a later `GRANT` wipes its trace from the catalog. | `UndecodableLogIT.noLaterCommitPassesIfAnUndecodableOneMayHaveTakenARight` |
 | A sound commit lies between two failing ones, on 15 or later, and nobody has `pg_read_all_stats`. | A stream does not say which commit failed, so two look alike. A copy of the slot now tells them apart, so this is left only where no slot is free. [To do without one](bugs/undecodable-commit-took-later-ones.md) was not built, and is not shown impossible. | `LaterCommitsIT.whatASearchMissesBetweenUndecodableTransactionsLiesInTheGap` |
 | It follows over 32 failures in a row, and precedes another. | Each failure costs three streams, which read the log from `restart_lsn`. After a move to another tablespace every unread commit fails, so one by one all output would stand still for a time that grows with the square of the backlog. This is ruled out by its harm, and not by logic. | The same test, which has such a run. |
-| A `GRANT` is prepared, and its table has DDL or the relay restarts before its commit. | No trigger runs at that commit. [Its description may then be outdated](bugs/gap-outlasted-a-grant.md), and to believe it could leak. | `RegrantsIT.aGrantDoesNotUndoARevokeThatCommitsBeforeIt`, `LaterCommitsIT.aPreparedGrantThatDdlOvertakesLeavesAGapAndExactRows` |
+| A `GRANT` is prepared before its table closes, or before that moves into the granted schema. | No trigger runs at that commit. DDL and restarts [no longer matter](bugs/gap-outlasted-a-grant.md#a-prepared-grant), but the message cannot name such a table, or lacks what came while it was open. **That was not built, and is not shown impossible.** | None. `RegrantsIT` has the cases that were fixed. |
 
 ### The second check
 

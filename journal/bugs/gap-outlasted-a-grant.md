@@ -10,13 +10,31 @@ If the gate was refusing rows, the relay takes that for a late arrival. The lane
 | invariant | how |
 |---|---|
 | A revoke and a grant in one transaction still cost nothing. | The relay ignores the description unless the gate refused rows before that transaction. It still counts one entry, so that all relays number alike. |
-| An outdated description opens no gate. | A `GRANT` locks no table, so a `REVOKE` or a column's rename can commit while it is open. Both describe the table, and the message has its snapshot. It counts only if that saw the last describing transaction, and if the stream began before the message. |
+| An outdated description opens no gate. | Before 18 a `GRANT` locks no table, and one on a schema never does. So a `REVOKE` or a column's rename can commit while it is open. Both describe the table, and the message has its snapshot. The relay [adds what that did not see](#a-prepared-grant). |
 | Such a race costs no later event. | The trigger describes the tables again just before the commit. That also serves two overlapping grants that are both needed. |
 | A right that went with a membership can come back by a `GRANT`. | That gate is shut, and the description opens it as the coordinator's edit would. |
 
 **Turned down.** Locking each table against DDL, as an edit of a gate does. That keeps no `REVOKE` out, and `GRANT ON ALL TABLES` could fill the server's table of locks.
 
-**What is left.** No trigger runs at `COMMIT PREPARED`, or between the last trigger and the commit. If DDL on the table commits in there, the log has two descriptions, and neither saw the other's transaction.
-If the relay restarts in there, it cannot tell whether such DDL came. A node's look then ends the gap, as for a membership. We did not try to merge the two descriptions.
+## A prepared `GRANT`
+
+No trigger runs at `COMMIT PREPARED`. At first the relay ignored a description that DDL or its own restart had overtaken, and a node's look ended the gap.
+
+To apply the gained rights to the gate, as a review proposed, is not enough. The lane needs the table's types and key, which a gate lacks, and a gate does not tell a missing `USAGE` from a missing `SELECT`.
+So each step of a closed gate has a memo (`ClosedTable`): the last definition that DDL has logged since it closed, and for each right the last transaction that gave it or found it missing.
+
+| at the commit | it goes by |
+|---|---|
+| The columns | The memo's definition if the message's snapshot did not see it, and else the message's. |
+| A right that rests on a catalog row of this transaction | It is held, as nobody else can change that row meanwhile. |
+| Any other right | The memo's last word if the snapshot did not see it, and else the message. A description that finds a right present is no word, as it may be outdated too. |
+
+A memo is stored with its gate, so it outlasts a relay, and each relay reads the same. A gap in the log shuts every closed gate, which voids its memo and all earlier messages.
+An open gate has none, so a pipeline with all its rights stores nothing more. Nor does a `REVOKE` store a definition, as one command can close thousands of tables.
+
+**A leak that this showed.** A `REVOKE` describes its tables without a lock too. Before 18, a prepared one could commit after DDL that had moved an excluded column to a captured name. The gate then went back to the old columns, and let the excluded values out.
+Such a description now gives only its grants, by column id, to the gate as it stands.
+
+**What is left.** The message must have seen the gate close, as nothing is kept from before that. And it names only the tables that the schema had then. The simulator has no prepared transactions, so only the tests below run any of this.
 
 **Tests.** `UnlockedArrivalsIT.aGrantThatComesBackEndsItsGap`, `RegrantsIT` and `LaterCommitsIT.theGapOfARevokeEndsAtTheGrant`.

@@ -35,3 +35,8 @@ Seed 1000000256 was the oracle's fault: a mark that the journal had, and a lost 
 **Not built: to let receipts show that the lost transaction had no DDL.** Later commits could then pass in a pipeline that excludes something.
 But a receipt does not name its transaction, and from version 15 on the stream may not either. So any DDL since `restart_lsn` would still cost the slot, and the case would only be narrowed.
 It would also need a ledger that has outlasted each crash, no DDL that is yet to become visible, and a slot that is not behind the last trimming, as a standby's copy can be.
+
+**Not built: a copy of the triggers' messages that a query can read.** It needs three things.
+- A place that commits with the DDL, outlasts a crash and is in no publication. Only the ledger is that, and its pages have 2 kB where a message can have 16 MB.
+- The lost transaction's id, which from 15 on the stream may not give. A stored message that no stream has delivered may also be of a later commit.
+- A way for the tasks at the commit, which may run when the transaction is read-only and can then store nothing.

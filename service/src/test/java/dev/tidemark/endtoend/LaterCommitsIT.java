@@ -125,22 +125,20 @@ class LaterCommitsIT {
   }
 
   @Test
-  void aPreparedGrantThatDdlOvertakesLeavesAGapAndExactRows() {
+  void theGapOfARevokeEndsAtAPreparedGrantThatDdlOvertakes() {
     server.execute(
         "REVOKE USAGE ON SCHEMA public FROM PUBLIC, capture",
         "BEGIN; GRANT USAGE ON SCHEMA public TO capture; PREPARE TRANSACTION 'grant'",
         "ALTER TABLE t ADD m int",
         "COMMIT PREPARED 'grant'");
-    long beforeInsert = position();
+    long afterGrant = position();
     server.execute("INSERT INTO t VALUES (1, 'after'); INSERT INTO u VALUES (1, 'after')");
-    long afterInsert = position();
 
     startAndAwaitExact("t");
 
     assertThat(events("u")).containsExactly("after");
-    assertThat(events("t")).isEmpty();
-    assertThat(lane("t").gap().stretches())
-        .anyMatch(gap -> gap.from() <= beforeInsert && gap.to() >= afterInsert);
+    assertThat(events("t")).containsExactly("after");
+    assertThat(lane("t").gap().to()).isLessThanOrEqualTo(afterGrant);
   }
 
   /** The type has no output function at the time of one insert. */

@@ -141,6 +141,11 @@ public record Gate(
     return cells.stream().filter(cell -> cell.ungranted && cell.captured()).findFirst();
   }
 
+  /** Whether it refuses all rows until a {@code GRANT} or an edit describes the table. */
+  public boolean closed() {
+    return shut() || missingGrant().isPresent();
+  }
+
   /** Whether the rows that it lets through have just this shape. */
   public boolean passes(Shape shape) {
     List<Cell> wanted =

@@ -44,19 +44,21 @@ public record GateHistory(
    * @param gate null before the table's first
    * @param open whether its rows passed whole until then
    * @param born whether the log shows the table's birth, and its first gate rests on nothing else
+   * @param memo what the source keeps about the table while this gate refuses its rows
    */
   public record Step(
       long pos,
       @Nullable Gate gate,
       boolean open,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean born) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean born,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String memo) {
     public Step(long pos, Gate gate) {
-      this(pos, gate, false, false);
+      this(pos, gate, false, false, null);
     }
 
     /** What precedes a table's first gate. */
     public static Step origin(boolean open, boolean born) {
-      return new Step(0, null, open, born);
+      return new Step(0, null, open, born, null);
     }
   }
 
@@ -101,6 +103,15 @@ public record GateHistory(
     }
     Gate first = steps.isEmpty() ? null : steps.getFirst().gate;
     return first == null ? null : first.shutUntil(steps.getFirst().pos);
+  }
+
+  /** That of the gate {@link #at} this position; empty if it has none. */
+  public String memoAt(long pos) {
+    return steps.reversed().stream()
+        .filter(step -> step.pos <= pos)
+        .findFirst()
+        .map(Step::memo)
+        .orElse("");
   }
 
   /** With another step, and without those that the slot has left behind at {@code confirmedPos}. */

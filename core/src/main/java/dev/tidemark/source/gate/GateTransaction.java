@@ -7,6 +7,7 @@ import dev.tidemark.model.table.GateHistory.Step;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.gate.LogGates.Refusal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class GateTransaction {
   private final Set<Long> deniesMore = new HashSet<>();
   private final Map<Long, Refusal> hidden = new TreeMap<>();
   private final Map<Long, Refusal> refusals = new TreeMap<>();
+  private final Map<Long, List<Function<Optional<String>, String>>> memoChanges = new HashMap<>();
   private LongPredicate revoked = _ -> false;
 
   /** It changes the view of {@code rules}. */
@@ -144,6 +147,26 @@ final class GateTransaction {
     return earlier.flatMap(Gate::missingGrant).isPresent();
   }
 
+  Optional<String> memo(long relation) {
+    return before
+        .getOrDefault(relation, Optional.ofNullable(view.gate(relation)))
+        .filter(Gate::closed)
+        .map(gate -> view.history(relation, gate.name()).memoAt(pos - 1));
+  }
+
+  void remember(long relation, Function<Optional<String>, String> change) {
+    memoChanges.computeIfAbsent(relation, _ -> new ArrayList<>()).add(change);
+  }
+
+  private @Nullable String nextMemo(long relation) {
+    Optional<String> memo = memo(relation);
+    for (Function<Optional<String>, String> change :
+        memoChanges.getOrDefault(relation, List.of())) {
+      memo = Optional.of(change.apply(memo));
+    }
+    return memo.filter(text -> !text.isEmpty()).orElse(null);
+  }
+
   Map<Long, Refusal> refusals() {
     for (long relation : before.keySet()) {
       Gate gate = view.gate(relation);
@@ -172,9 +195,18 @@ final class GateTransaction {
 
   private List<GateHistory> records(GateView stored, long confirmedPos) {
     List<GateHistory> records = new ArrayList<>();
-    before.forEach((relation, earlier) -> {
-      Gate gate = outcome(relation);
-      if (gate == null || gate.equals(earlier.orElse(null)) || isDecided(relation, gate.name())) {
+    Map<Long, Optional<Gate>> touched = new TreeMap<>(before);
+    memoChanges
+        .keySet()
+        .forEach(
+            relation -> touched.putIfAbsent(relation, Optional.ofNullable(view.gate(relation))));
+    touched.forEach((relation, earlier) -> {
+      Gate gate = before.containsKey(relation) ? outcome(relation) : earlier.orElse(null);
+      if (gate == null || isDecided(relation, gate.name())) {
+        return;
+      }
+      if (gate.equals(earlier.orElse(null))
+          && !(gate.closed() && memoChanges.containsKey(relation))) {
         return;
       }
       GateHistory history = stored.history(relation, gate.name());
@@ -195,10 +227,11 @@ final class GateTransaction {
         records.addFirst(stored.unfoundTable());
       }
       Step origin = Step.origin(open.contains(relation), born.contains(relation));
+      Step step = new Step(pos, gate, false, false, gate.closed() ? nextMemo(relation) : null);
       records.add(
           history.next(
               boot,
-              history.stepsWith(new Step(pos, gate), confirmedPos, origin),
+              history.stepsWith(step, confirmedPos, origin),
               owed || deniesMore.contains(relation) ? pos : history.purgeBelow()));
     });
     return records;

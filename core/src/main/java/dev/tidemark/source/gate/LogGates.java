@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -253,6 +254,15 @@ public final class LogGates {
   }
 
   /**
+   * The table as its gate has it, with the grants of this description. A transaction that changes
+   * only grants holds no lock, so its columns may be older than DDL that has committed since.
+   */
+  public TableColumns withGrantsOf(TableColumns described) {
+    Gate gate = skims ? null : rules().view().gate(described.relation());
+    return gate == null || gate.shut() ? described : described.grantsOn(gate);
+  }
+
+  /**
    * How to {@link #define} a table on which Tidemark has been given a right, as described at {@code
    * place}. Empty unless that can let rows pass which were refused before this transaction.
    */
@@ -270,6 +280,22 @@ public final class LogGates {
     return gate != null && lackedGrant && gate.missingGrant().isPresent()
         ? Optional.of(Occasion.Logged.ARRIVAL)
         : Optional.empty();
+  }
+
+  /**
+   * What the source had it {@link #remember} of the table before this transaction, which is the
+   * empty text if nothing. There is none unless its gate was {@link Gate#closed}.
+   */
+  public Optional<String> memo(long relation) {
+    return skims ? Optional.empty() : changes().memo(relation);
+  }
+
+  /** Changes the table's {@link #memo} at the commit, if its gate is closed then. */
+  public void remember(long relation, Function<Optional<String>, String> change) {
+    Gate gate = skims ? null : rules().view().gate(relation);
+    if (!skims && (changes != null || (gate != null && gate.closed()))) {
+      changes().remember(relation, change);
+    }
   }
 
   /** The table's arrival follows, but it had a selected name before that. */

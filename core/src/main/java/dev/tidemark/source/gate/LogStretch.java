@@ -35,7 +35,7 @@ public record LogStretch(long startPos, long sharedPos, long headPos) {
     if (history.unproved() && followsGap()) {
       return onlyShut(new Step(0, latest.doubted()));
     }
-    if ((followsGap() && latest.guards())
+    if ((followsGap() && (latest.guards() || latest.closed()))
         || (unjournaled && (headPos > sharedPos || followsGap()))) {
       return onlyShut(history.steps().getLast());
     }
@@ -54,7 +54,9 @@ public record LogStretch(long startPos, long sharedPos, long headPos) {
         : onlyShut(history.steps().get(proved.size()));
   }
 
+  /** No relay decides a journaled transaction again, so those leave no trace in the gate. */
   private List<Step> onlyShut(Step step) {
-    return List.of(new Step(0, requireNonNull(step.gate()).shutUntil(startPos)));
+    return List.of(
+        new Step(0, requireNonNull(step.gate()).shutUntil(Math.max(startPos, sharedPos))));
   }
 }

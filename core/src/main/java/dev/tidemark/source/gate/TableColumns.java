@@ -2,7 +2,9 @@ package dev.tidemark.source.gate;
 
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.TableName;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -46,6 +48,21 @@ public record TableColumns(
                     cell.id(), cell.name(), Set.of(), Set.of(), cell.unlogged(), cell.ungranted()))
             .toList();
     return new TableColumns(relation, gate.name(), gate.parents(), columns, false);
+  }
+
+  /** The gate's columns with these grants. Unchanged if a missing grant has no cell to go to. */
+  TableColumns grantsOn(Gate gate) {
+    if (columns.stream()
+        .anyMatch(one -> one.id == 0 || (one.ungranted && gate.cell(one.id).isEmpty()))) {
+      return this;
+    }
+    Map<Integer, Boolean> lacking = new HashMap<>();
+    columns.forEach(one -> lacking.put(one.id, one.ungranted));
+    Gate told =
+        gate.withCells(
+            cell -> cell.withUngranted(lacking.getOrDefault(cell.id(), cell.ungranted())));
+    return new TableColumns(
+        relation, gate.name(), gate.parents(), of(relation, told).columns, shutOut);
   }
 
   public boolean lacksGrant() {

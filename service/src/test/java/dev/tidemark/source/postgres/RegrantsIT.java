@@ -1,8 +1,10 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.Session;
@@ -12,6 +14,7 @@ import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,14 @@ class RegrantsIT {
     run("GRANT USAGE ON SCHEMA s TO @", "GRANT SELECT ON s.t TO @");
     database.route(session);
     log.events(session);
+  }
+
+  /** The next test's slot would wait for it. */
+  @AfterEach
+  void rollBackWhatAFailureHasLeftPrepared() {
+    if (database.query("SELECT count(*) FROM pg_prepared_xacts").equals("1")) {
+      database.execute("ROLLBACK PREPARED 'grant'");
+    }
   }
 
   @ParameterizedTest
@@ -130,16 +141,107 @@ class RegrantsIT {
     assertThat(inserted()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          REVOKE USAGE ON SCHEMA s FROM @ | GRANT USAGE ON SCHEMA s TO @ | SELECT 1 | n note secret
+          REVOKE USAGE ON SCHEMA s FROM @ | GRANT USAGE ON SCHEMA s TO @ | ALTER TABLE s.t ADD m int | n note secret m
+          REVOKE USAGE ON SCHEMA s FROM @ | GRANT USAGE ON SCHEMA s TO @ | ALTER TABLE s.t DROP note; ALTER TABLE s.t RENAME secret TO m | n m
+          REVOKE SELECT ON s.t FROM @     | GRANT SELECT ON s.t TO @     | ALTER TABLE s.t RENAME note TO m | n m secret
+          REVOKE SELECT ON s.t FROM @     | GRANT SELECT (n, note) ON s.t TO @ | ALTER TABLE s.t DROP secret | n note
+          REVOKE SELECT ON s.t FROM @; REVOKE USAGE ON SCHEMA s FROM @ | GRANT USAGE ON SCHEMA s TO @ | GRANT SELECT ON s.t TO @ | n note secret
+          REVOKE SELECT ON s.t FROM @; REVOKE USAGE ON SCHEMA s FROM @ | GRANT SELECT ON s.t TO @ | GRANT USAGE ON SCHEMA s TO @ | n note secret
+          """)
+  void aPreparedGrantCountsFromItsCommitWhateverComesBeforeThat(
+      String revoke, String grant, String meanwhile, String columns) {
+    for (boolean relayRestarts : List.of(false, true)) {
+      run(
+          "DROP SCHEMA s CASCADE",
+          "CREATE SCHEMA s CREATE TABLE t (n int, note text, secret text)");
+      run("GRANT USAGE ON SCHEMA s TO @", "GRANT SELECT ON s.t TO @");
+      database.route(session);
+      run(revoke, "BEGIN", grant, "PREPARE TRANSACTION 'grant'");
+      overtake(meanwhile);
+      if (relayRestarts) {
+        restartBeyondTheLatestCommit();
+      }
+
+      run(insert(1), "COMMIT PREPARED 'grant'", insert(2));
+
+      assertThat(inserted()).containsExactly("2");
+      assertThat(log.arrivals().getLast().refusal()).isNull();
+      assertThat(log.arrivals().getLast().shape().columns())
+          .extracting(Column::name)
+          .containsExactly(columns.split(" "));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          GRANT SELECT ON s.t TO @                   | REVOKE USAGE ON SCHEMA s FROM @
+          GRANT SELECT ON s.t TO @                   | REVOKE USAGE ON SCHEMA s FROM @; ALTER TABLE s.t RENAME note TO m
+          GRANT SELECT (n, note, secret) ON s.t TO @ | ALTER TABLE s.t ADD m int
+          GRANT SELECT (n, note, secret) ON s.t TO @ | REVOKE USAGE ON SCHEMA s FROM @
+          GRANT SELECT ON s.t TO @; REVOKE SELECT ON s.t FROM @ | ALTER TABLE s.t RENAME note TO m
+          """)
+  void aPreparedGrantGivesOnlyItsOwnRights(String grant, String meanwhile) {
+    run("REVOKE SELECT ON s.t FROM @", "BEGIN", grant, "PREPARE TRANSACTION 'grant'");
+    overtake(meanwhile);
+    restartBeyondTheLatestCommit();
+
+    run("COMMIT PREPARED 'grant'", insert(1));
+
+    assertThat(inserted()).isEmpty();
+  }
+
   @Test
-  void aGrantDoesNotHideAnExcludedColumnsRenameThatCommitsBeforeIt() {
+  void aPreparedGrantOnASchemaDoesNotOpenATableThatHasLeftIt() {
+    run("CREATE SCHEMA closed", "REVOKE USAGE ON SCHEMA s FROM @");
+    run("BEGIN", "GRANT USAGE ON SCHEMA s TO @", "PREPARE TRANSACTION 'grant'");
+    aside("ALTER TABLE s.t SET SCHEMA closed");
+
+    run("COMMIT PREPARED 'grant'", "INSERT INTO closed.t VALUES (1)");
+
+    assertThat(inserted()).isEmpty();
+  }
+
+  @Test
+  void aPreparedGrantDoesNotBringBackATableThatIsDroppedBeforeItsCommit() {
+    run("REVOKE USAGE ON SCHEMA s FROM @");
+    run("BEGIN", "GRANT USAGE ON SCHEMA s TO @", "PREPARE TRANSACTION 'grant'");
+    aside("DROP TABLE s.t");
+    restartBeyondTheLatestCommit();
+
+    run("COMMIT PREPARED 'grant'");
+    log.events(session);
+
+    assertThat(log.arrivals()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          REVOKE USAGE ON SCHEMA s FROM @ | GRANT USAGE ON SCHEMA s TO @ | SELECT 1
+          REVOKE SELECT ON s.t FROM @; GRANT SELECT (n, note) ON s.t TO @ | GRANT UPDATE (n) ON s.t TO @; REVOKE UPDATE (n) ON s.t FROM @ | SELECT 1
+          REVOKE SELECT ON s.t FROM @; GRANT SELECT (n, note) ON s.t TO @ | GRANT SELECT (n) ON s.t TO PUBLIC | REVOKE USAGE ON SCHEMA s FROM @
+          """)
+  void preparedRightsDoNotHideAnExcludedColumnsRenameThatCommitsBeforeThem(
+      String before, String prepared, String afterRename) {
     log.close();
     database.exclude("s.t", Set.of("secret"));
     openLog();
     database.route(session);
-    run("REVOKE USAGE ON SCHEMA s FROM @");
-    run("BEGIN", "GRANT USAGE ON SCHEMA s TO @", "PREPARE TRANSACTION 'grant'");
-    aside(
+    run(before, "BEGIN", prepared, "PREPARE TRANSACTION 'grant'");
+    overtake(
         "ALTER TABLE s.t DROP note; ALTER TABLE s.t RENAME secret TO note; ALTER TABLE s.t ADD secret text");
+    aside(afterRename);
 
     run("COMMIT PREPARED 'grant'", "INSERT INTO s.t VALUES (1, 'private')");
 
@@ -162,12 +264,12 @@ class RegrantsIT {
   @Test
   void twoGrantsThatAreBothNeededMayOverlap() {
     run("REVOKE USAGE ON SCHEMA s FROM @", "REVOKE SELECT ON s.t FROM @");
-    run("BEGIN", "GRANT USAGE ON SCHEMA s TO @");
+    run("BEGIN", insert(0), "GRANT USAGE ON SCHEMA s TO @");
     aside("GRANT SELECT ON s.t TO @");
 
     run(insert(1), "COMMIT", insert(2));
 
-    assertThat(inserted()).containsExactly("2");
+    assertThat(inserted()).containsExactly("1", "2");
   }
 
   @Test
@@ -179,6 +281,20 @@ class RegrantsIT {
     run(insert(2), "GRANT SELECT ON s.t TO @", insert(3));
 
     assertThat(inserted()).containsExactly("3");
+  }
+
+  @Test
+  void aPreparedGrantGivesBackWhatWentWithAMembershipThoughDdlAndARestartComeFirst() {
+    run("CREATE ROLE @_group ROLE @", "GRANT SELECT ON s.t TO @_group");
+    run("REVOKE SELECT ON s.t FROM @", "REVOKE @_group FROM @");
+    assertThat(insertedDespiteRestarts()).isEmpty();
+    run("BEGIN", "GRANT SELECT ON s.t TO @", "PREPARE TRANSACTION 'grant'");
+    overtake("ALTER TABLE s.t RENAME note TO m");
+    restartBeyondTheLatestCommit();
+
+    run(insert(1), "COMMIT PREPARED 'grant'", insert(2));
+
+    assertThat(inserted()).containsExactly("2");
   }
 
   @ParameterizedTest
@@ -274,6 +390,17 @@ class RegrantsIT {
 
   private static String insert(int n) {
     return "INSERT INTO s.t VALUES (%d)".formatted(n);
+  }
+
+  /** From version 18 on, a {@code GRANT} or {@code REVOKE} on a table keeps its DDL out. */
+  private void overtake(String statement) {
+    String locked =
+        """
+        SELECT count(*) FROM pg_locks WHERE pid IS NULL AND relation = 's.t'::regclass
+          AND current_setting('server_version_num')::int >= 180000
+        """;
+    assumeThat(statement.contains("ALTER") && !database.query(locked).equals("0")).isFalse();
+    aside(statement);
   }
 
   private void aside(String statement) {

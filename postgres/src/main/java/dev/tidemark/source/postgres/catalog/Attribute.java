@@ -68,6 +68,32 @@ public record Attribute(
         delimiter);
   }
 
+  /** With nothing of the command that it was described for. */
+  public Attribute restated(boolean lacksGrant, boolean withLabels) {
+    return new Attribute(
+        name,
+        type,
+        typeId,
+        modifier,
+        base,
+        domain,
+        withLabels ? labels : null,
+        nullable,
+        bytewise,
+        generated,
+        inputs,
+        delimiter,
+        filled,
+        number,
+        lacksGrant,
+        false,
+        parts,
+        fields,
+        unsettled,
+        false,
+        null);
+  }
+
   /** For a recent one: whether older rows have a value in it that the trigger has not told. */
   public boolean hasUnknownValue() {
     return filled && initial == null;

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -69,6 +70,25 @@ public record Definition(
 
   public TableName name() {
     return new TableName(schema, table);
+  }
+
+  /** The same table with each column changed, in a schema that Tidemark's role may use. */
+  public Definition inUsableSchema(UnaryOperator<Attribute> change) {
+    return new Definition(
+        relation,
+        schema,
+        table,
+        logged,
+        fullIdentity,
+        published,
+        logsGenerated,
+        encoding,
+        oddMoney,
+        false,
+        parents,
+        attachments,
+        attributes.stream().map(change).toList(),
+        indexes);
   }
 
   /** The columns of an image, given the names that its gate denies. */

@@ -39,7 +39,6 @@ final class LogDecoder implements AutoCloseable {
       LogGates gates,
       RightsWatch rights,
       SourceOptions options,
-      long startPos,
       long recentTxid,
       UnsentRows unsent,
       UndecodedCommits undecoded) {
@@ -50,7 +49,7 @@ final class LogDecoder implements AutoCloseable {
     this.wire = wire;
     this.messages = messages;
     rows = new RowDecoder(wire, text, relations, options.spillDirectory());
-    transaction = new TransactionBuffer(relations, gates, rights, options, startPos);
+    transaction = new TransactionBuffer(relations, gates, rights, options);
     txid = recentTxid;
   }
 

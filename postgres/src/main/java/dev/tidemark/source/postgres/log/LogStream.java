@@ -44,9 +44,9 @@ final class LogStream implements AutoCloseable {
     }
   }
 
-  /** Makes the decoder for a stream of the commits above {@code start}. */
+  /** Makes the decoder for a stream. */
   interface Decoders {
-    LogDecoder open(Wire wire, LogText text, long start);
+    LogDecoder open(Wire wire, LogText text);
   }
 
   /** Is given each of {@code pgoutput}'s messages, and may read its body. */
@@ -105,7 +105,7 @@ final class LogStream implements AutoCloseable {
       }
     }
 
-    decoder = decoders.open(wire, text, start);
+    decoder = decoders.open(wire, text);
     pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
     shutdownWatch.start();
   }

@@ -131,8 +131,8 @@ public final class Messages {
   private void obey(int kind, Slice payload, long pos, long txid, TransactionBuffer transaction) {
     switch (kind) {
       case 'M' -> marks.read(payload, pos).ifPresent(transaction::addMark);
-      case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);
-      case 'O' -> transaction.addRegrants(payload, pos);
+      case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload, txid);
+      case 'O' -> transaction.addRegrants(payload, pos, txid);
       case 'E' -> transaction.addEdits(payload);
       case 'K' -> transaction.addKnown(payload);
       case 'F' -> transaction.addFreed(payload);

@@ -124,9 +124,9 @@ public final class PostgresTail implements LogTail {
     undecoded =
         new UndecodedCommits(beside, new SlotCopies(connect, names), names, gates, options, guard);
     decoders =
-        (wire, text, after) ->
+        (wire, text) ->
             new LogDecoder(
-                wire, text, messages, gates, rights, options, after, recentTxid, unsent, undecoded);
+                wire, text, messages, gates, rights, options, recentTxid, unsent, undecoded);
     stream =
         beside.orClose(
             () -> new LogStream(database, names, start, publications(), connect, decoders));

@@ -44,6 +44,9 @@ final class Relations {
   Passage announced(DdlChange change, Occasion.@Nullable Edit edit) {
     Definition definition = change.definition();
     TableColumns table = definition == null ? null : definition.columns();
+    if (table != null && change.cause() == DdlChange.Cause.GRANTS) {
+      table = gates.withGrantsOf(table);
+    }
     Relation written = relations.get((int) change.relation());
     if (written != null && (table == null || hides(table, written))) {
       gates.hidden(change.relation(), written.name());

@@ -54,7 +54,7 @@ final class TransactionBuffer implements AutoCloseable {
   private final Deque<Passage> passages = new ArrayDeque<>();
 
   /** The same for each table of a {@link Regrants} message; empty if it is ignored. */
-  private final Deque<Optional<Passage>> regranted = new ArrayDeque<>();
+  private final Deque<Optional<Regrant>> regranted = new ArrayDeque<>();
 
   /** The tables whose changes in this transaction may hold a column that has no grant. */
   private Map<Long, LogGates.Refusal> ungranted = Map.of();
@@ -86,16 +86,14 @@ final class TransactionBuffer implements AutoCloseable {
 
   private record PieceOf(TableName table, Blob blob) {}
 
+  private record Regrant(DdlChange arrival, Passage passage) {}
+
   private record Refusal(TableName name, String reason) {}
 
   TransactionBuffer(
-      Relations relations,
-      LogGates gates,
-      RightsWatch rights,
-      SourceOptions options,
-      long startPos) {
+      Relations relations, LogGates gates, RightsWatch rights, SourceOptions options) {
     this.rights = rights;
-    regrants = new Regrants(startPos);
+    regrants = new Regrants(gates);
     this.relations = relations;
     this.gates = gates;
     this.options = options;
@@ -130,12 +128,12 @@ final class TransactionBuffer implements AutoCloseable {
     add(MARK, 0, 0, mark, null);
   }
 
-  void addAnnouncement(TriggerMessage announcement, Slice json) {
+  void addAnnouncement(TriggerMessage announcement, Slice json, long txid) {
     addMemberships(announcement.memberships());
     boolean delivered = announcement.cause() != DdlChange.Cause.GRANTS;
     for (DdlChange change : announcement.alterations()) {
       Passage passage = relations.announced(change, edits.remove(change.relation()));
-      regrants.described(change.relation());
+      regrants.described(change, announcement, passage.denied(), txid);
       if (delivered) {
         passages.add(passage);
       }
@@ -157,21 +155,22 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   /** A table whose rows have been refused for want of a right arrives again. */
-  void addRegrants(Slice json, long pos) {
+  void addRegrants(Slice json, long pos, long txid) {
     Regrants.Message message = Regrants.Message.parse(json);
     addMemberships(message.tables().memberships());
     Token snapshot = message.token();
     for (DdlChange arrival : message.arrivals()) {
-      Definition now = arrival.definition();
-      Optional<Occasion> occasion =
-          now != null && !now.closed() && regrants.isCurrent(arrival.relation(), snapshot, pos)
-              ? gates.regrant(arrival.relation(), pos)
-              : Optional.empty();
       regranted.add(
-          occasion.map(why ->
-              relations.announced(arrival, why instanceof Occasion.Edit edit ? edit : null)));
+          regrants.atCommit(arrival, message, snapshot, txid).flatMap(now -> reopen(now, pos)));
+      add(REGRANT, 0, 0, null, null);
     }
-    add(REGRANT, 0, 0, json, null);
+  }
+
+  private Optional<Regrant> reopen(DdlChange arrival, long pos) {
+    return gates
+        .regrant(arrival.relation(), pos)
+        .map(why -> relations.announced(arrival, why instanceof Occasion.Edit edit ? edit : null))
+        .map(passage -> new Regrant(arrival, passage));
   }
 
   /** Their tables' definitions follow. */
@@ -237,6 +236,7 @@ final class TransactionBuffer implements AutoCloseable {
 
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
   boolean deliver(LogListener listener, long pos, long txid, long commitMicros) {
+    withheld.forEach(partition -> regrants.withdrawn(partition, txid));
     ungranted =
         shutOut.isEmpty() && arrived.isEmpty() && withheld.isEmpty()
             ? gates.commit()
@@ -253,7 +253,7 @@ final class TransactionBuffer implements AutoCloseable {
         addRefusal(relation.intValue(), why.name(), why.reason());
       }
     });
-    regrants.committed(txid);
+    regrants.committed();
     edits.clear();
     dropped.clear();
     begun = false;
@@ -329,14 +329,11 @@ final class TransactionBuffer implements AutoCloseable {
                   listener.altered(partition, new Description.Refused(name, why.reason()), true);
                 }
               });
-      case REGRANT -> {
-        for (DdlChange arrival : Regrants.Message.parse(requireNonNull(first)).arrivals()) {
+      case REGRANT ->
           regranted
               .remove()
               .ifPresentOrElse(
-                  passage -> arrival.deliver(listener, passage, options), listener::skip);
-        }
-      }
+                  one -> one.arrival().deliver(listener, one.passage(), options), listener::skip);
       case MISSED -> listener.missed(Payloads.names(requireNonNull(first)));
       case TRUNCATE -> listener.truncate(relation);
       case MARK -> listener.mark(requireNonNull(first));

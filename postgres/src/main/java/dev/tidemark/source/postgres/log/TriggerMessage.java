@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param attachments in place of the definition's, if there are several tables
  * @param bytes by relation, for tables that arrive with rows
  * @param memberships a hash of those that gave Tidemark's role its rights; null before 0.8.0
+ * @param unselectable the columns that have no grant, whatever their schema has; null before 0.8.0
  */
 record TriggerMessage(
     long relation,
@@ -29,7 +30,8 @@ record TriggerMessage(
     @Nullable List<TableName> parents,
     @Nullable Map<Long, Attachment> attachments,
     @Nullable Map<Long, Long> bytes,
-    @Nullable Integer memberships) {
+    @Nullable Integer memberships,
+    @Nullable List<Integer> unselectable) {
 
   static TriggerMessage parse(Slice json) {
     return Payloads.parse(json, TriggerMessage.class);

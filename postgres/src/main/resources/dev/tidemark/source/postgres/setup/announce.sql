@@ -86,6 +86,9 @@ BEGIN
     'cause', cause,
     'memberships', @name@.memberships(),
     'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe_since(relations[1], older) END,
+    'unselectable', ARRAY(
+      SELECT attnum FROM pg_attribute WHERE attrelid = relations[1] AND attnum > 0 AND NOT attisdropped
+        AND NOT has_column_privilege((SELECT @name@.capture_role()), attrelid, attnum, 'SELECT')),
     'relations', relations::bigint[],
     'attachments', CASE WHEN cause <> 'UNKNOWN' AND cardinality(relations) > 1 THEN @name@.attachments(relations) END,
     'bytes', (SELECT json_object_agg(oid, greatest(100 * pg_stat_get_live_tuples(oid), 8192 * (relpages::bigint

@@ -77,18 +77,37 @@ BEGIN
   PERFORM @name@.note('readable', @name@.latest('@name@.granted_here(%L)', tables::text)::oid[]) WHERE tables <> '{}';
 END $$;
 
+-- By table, the role's rights that rest on catalog rows of this transaction, which no other can change before
+-- its commit. Zero stands for the schema, -1 for the whole table, and any other number for that column.
+CREATE OR REPLACE FUNCTION @name@.gained(reader oid, relations oid[]) RETURNS json
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off AS $$
+BEGIN
+  RETURN (
+    SELECT json_object_agg(c.oid, ARRAY(
+      SELECT 0 WHERE @name@.mine(n.xmin) AND has_schema_privilege(reader, n.oid, 'USAGE')
+      UNION ALL
+      SELECT -1 WHERE whole
+      UNION ALL
+      SELECT attnum FROM pg_attribute a WHERE NOT whole AND attrelid = c.oid AND attnum > 0
+        AND CASE WHEN attacl IS NOT NULL THEN @name@.mine(a.xmin) AND @name@.allows(attacl, reader, 'SELECT') END))
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+      LATERAL (SELECT @name@.mine(c.xmin) AND has_table_privilege(reader, c.oid, 'SELECT')) granted (whole)
+    WHERE c.oid = ANY (relations));
+END $$;
+
 -- Logs them as arrivals, with the snapshot that describes them. No lock keeps their DDL or another
--- REVOKE out, so the relay ignores a description that did not see one. See Regrants.java.
+-- REVOKE out, so the relay adds what that did not see. Another GRANT may yet make them readable. See Regrants.java.
 CREATE OR REPLACE FUNCTION @name@.announce_regrants(relations oid[]) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   -- Rights are read from caches, which a new lock brings up to the snapshot.
   PERFORM pg_relation_size('pg_seclabel');
   PERFORM @name@.emit('O', @name@.in_utf8(json_build_object(
-      'snapshot', pg_current_snapshot()::text, 'tables', @name@.announcement(tables, 'ATTACHED', 32767))::text)),
+      'snapshot', pg_current_snapshot()::text, 'tables', @name@.announcement(tables, 'ATTACHED', 32767),
+      'gained', @name@.gained(@name@.capture_role(), tables))::text)),
     -- As in announce_group().
     pg_logical_emit_message(true, '@name@', ''::text)
-  FROM @name@.alike(ARRAY(SELECT id FROM unnest(@name@.followed(relations)) id, @name@.capture_role() reader
-                          WHERE @name@.may_read(reader, id) AND @name@.selected(id))) tables
+  FROM @name@.alike(ARRAY(SELECT id FROM unnest(@name@.followed(relations)) id WHERE @name@.selected(id))) tables
   WHERE @name@.has_secret();
 END $$;
 
