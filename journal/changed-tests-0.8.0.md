@@ -141,7 +141,7 @@ With the three narrowed excuses, seeds 0 to 3,199 failed twice, at 2051 and 2112
 
 ## The oracle of partitions
 
-These were changed with [their fixes](left-rows-and-debts.md), and await a reviewer.
+These were changed with [their fixes](left-rows-and-debts.md), and someone else has read the diff. Each follows from its fix, and the excuse for renames in a lost history is gone.
 
 | in `FamilyOracle` | change |
 |---|---|
@@ -150,3 +150,13 @@ These were changed with [their fixes](left-rows-and-debts.md), and await a revie
 | The stops that it allows | A move within the topic may now wait for an operator under `"ignore"`, as the line above demands. |
 
 `FreshCopyReportsTest` now demands an empty digest in mid-retraction, where it had asked for no negative count.
+
+## Read by someone else, and accepted
+
+| test | change | why it is right |
+|---|---|---|
+| `RegrantsIT.twoGrantsThatAreBothNeededMayOverlap`, and the prepared `GRANT` in `LaterCommitsIT` | Each expects one more event. | Both rights stood at that insert. A new insert from before them must still be missing. |
+| `EditsTest` | The restricted table itself ends the search, where a namesake did. | That was one of the leaks. |
+| `Retellings` | Equal records count as repeated only if another owner told them. | One transaction can make both. |
+| `ScanSourceTest` | Deleted with its class. | `ScanJobTest` has the primary's token. A failover no longer ends such a scan. |
+| `FamilyShortcutsTest.aNamesakeStartsAboveTheRowsThatWereLeft` | It edits `StartPlan`, and asks for the same words. | The edit in `LaneStarter` now mostly crashed, which does not count. Seeds 93, 114 and 196 catch the new one. |

@@ -80,37 +80,11 @@ public record Settings(
   }
 
   public Settings withIgnoresDrops(boolean ignores) {
-    return new Settings(
-        format,
-        stopOnSchemaChange,
-        debeziumSchemas,
-        tombstones,
-        decimalStrings,
-        compact,
-        ignores,
-        pipeline,
-        plainKeys,
-        keyPrecision,
-        truncateEvents,
-        evolves,
-        keyTypes);
+    return with(ignores, pipeline, plainKeys, evolves, keyTypes);
   }
 
   public Settings withEvolves(boolean other) {
-    return new Settings(
-        format,
-        stopOnSchemaChange,
-        debeziumSchemas,
-        tombstones,
-        decimalStrings,
-        compact,
-        ignoresDrops,
-        pipeline,
-        plainKeys,
-        keyPrecision,
-        truncateEvents,
-        other,
-        keyTypes);
+    return with(ignoresDrops, pipeline, plainKeys, other, keyTypes);
   }
 
   /** For a start with this shape: with the types that its key's columns may outgrow. */
@@ -124,38 +98,12 @@ public record Settings(
           .filter(first -> first != IntegerType.BIGINT)
           .ifPresent(first -> types.put(column.name(), first));
     }
-    return new Settings(
-        format,
-        stopOnSchemaChange,
-        debeziumSchemas,
-        tombstones,
-        decimalStrings,
-        compact,
-        ignoresDrops,
-        pipeline,
-        plainKeys,
-        keyPrecision,
-        truncateEvents,
-        evolves,
-        types);
+    return with(ignoresDrops, pipeline, plainKeys, evolves, types);
   }
 
   /** With another {@link #pipeline} and {@link #plainKeys}, which both shape its Kafka keys. */
   public Settings withKeys(@Nullable String name, boolean plain) {
-    return new Settings(
-        format,
-        stopOnSchemaChange,
-        debeziumSchemas,
-        tombstones,
-        decimalStrings,
-        compact,
-        ignoresDrops,
-        name,
-        plain,
-        keyPrecision,
-        truncateEvents,
-        evolves,
-        keyTypes);
+    return with(ignoresDrops, name, plain, evolves, keyTypes);
   }
 
   /** For those of the config: whether a lane that reports the others has taken them up. */
@@ -171,5 +119,27 @@ public record Settings(
   /** The name that debezium records give if their settings have none. */
   public static String nameIn(String topic) {
     return topic.replaceFirst("\\..*", "");
+  }
+
+  private Settings with(
+      boolean ignores,
+      @Nullable String name,
+      boolean plain,
+      boolean evolving,
+      Map<String, IntegerType> types) {
+    return new Settings(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        ignores,
+        name,
+        plain,
+        keyPrecision,
+        truncateEvents,
+        evolving,
+        types);
   }
 }
