@@ -1,6 +1,7 @@
 package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.CommandResult;
@@ -15,6 +16,7 @@ import dev.tidemark.testing.TopicAccess;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,12 +147,23 @@ class ResourcesIT {
     }
   }
 
+  @Test
+  void identicalRowsOfATableThatIsCopiedByPageComeInManyChunks() {
+    assertIdenticalRowsComeAtManyPositions(
+        server -> assumeThat(server.majorVersion()).isGreaterThanOrEqualTo(15));
+  }
+
   /** A shard emits all that it has for one position before it turns to the next change. */
   @Test
   @KnownIssue("all copies of one row in a debezium table are emitted at once, and the shard waits")
   void identicalRowsAreCopiedInChunksLikeOthers() {
+    assertIdenticalRowsComeAtManyPositions(PostgresServer::hidePages);
+  }
+
+  private static void assertIdenticalRowsComeAtManyPositions(Consumer<PostgresServer> prepare) {
     RigBuilder plan = small().set("output.format", "debezium").set("copy.chunk_mb", 0.03);
     try (Rig rig = withRows(plan, "SELECT 7 AS n FROM generate_series(1, 30000)")) {
+      prepare.accept(((TestPostgres) rig.source()).server());
       rig.startNodes();
       rig.assertExact();
 
