@@ -46,3 +46,12 @@ The seed passes if the simulator stores it with the commit.
 | A rename in a halt, after a restart of the source | It takes nothing, as the mistake is on the side of keeping. The old name gets no debt (`DebtsTest.afterARestoreAnIdUnderAnotherNameProvesNoRename`), and `new-epoch` lists it among those left as they are. The new name is copied, or stops if both share a root's topic. Trusting the id would delete a dropped table's only rows wherever a restore has given that id to another. |
 
 Rule 4 costs a stop where a default partition with rows joins its topic again, after a sibling has gone with no word in the log.
+
+## Two regressions that the tests on real processes found
+
+Both need a second lost history that takes the catalog, and the simulator's seeds showed neither.
+
+| seen | cause | fix |
+|---|---|---|
+| A live table's name was closed (`NewEpochIT`). | A rebuilt catalog took the rows of every last report for rows that stay. | They are owed unless the lane was retired. |
+| **A left-out partition could start under another name, above its own rows** (`LeftRowsIT`, only if its old name retired first). | A closed lane now gets a last report too. That names no relation, and hid the one that does. | `LeftRows` passes over such a report. |

@@ -166,7 +166,7 @@ public final class SchemaJson {
                   .map(JsonNode::asLong);
           List<Long> relations =
               Stream.concat(listed, Stream.of(lane.relation())).distinct().toList();
-          return lane.raise(Tombstone.of(lane.placement(), relations));
+          return lane.raiseAsEnded(Tombstone.of(lane.placement(), relations));
         });
   }
 

@@ -330,8 +330,19 @@ public record LaneProgress(
 
   /** The tombstone with this lane counted. What a fresh copy has given up is in no digest. */
   public Tombstone raise(Tombstone table) {
+    return raise(table, false);
+  }
+
+  /** The same for a last report. A lane that a lost history did not retire owes its rows. */
+  public Tombstone raiseAsEnded(Tombstone table) {
+    return raise(table, state != TableState.RETIRED);
+  }
+
+  private Tombstone raise(Tombstone table, boolean owed) {
     Tombstone raised = table.raised(lane, seq, earlySeq, leavesRows() || freshSeq != 0);
-    return leavesRows() ? raised.keeping(new Tombstone.Kept(lane, firstSeq, seq, digest)) : raised;
+    return leavesRows()
+        ? raised.keeping(new Tombstone.Kept(lane, firstSeq, seq, digest, owed))
+        : raised;
   }
 
   /** The name that its debezium records give. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -147,13 +148,18 @@ final class LeftRows {
     }
     // A closed lane may count an earlier table's rows, which only the relation tells apart.
     boolean isClosed = lanes.stream().anyMatch(LaneProgress::closed);
-    return lastReports(table).stream()
+    // A lane that never started has only handed on the rows of the one before it.
+    return lastReports(table, lane -> lane.relation() != 0 || !lane.leavesRows()).stream()
         .filter(LeftRows::hasEndedWithRows)
         .anyMatch(lane -> isClosed ? lane.relation() == relation : lane.relation() != 0);
   }
 
   /** By lane, the latest of this name in this topic. */
   private Collection<LaneProgress> lastReports(Placement table) {
+    return lastReports(table, _ -> true);
+  }
+
+  private Collection<LaneProgress> lastReports(Placement table, Predicate<LaneProgress> counts) {
     if (endings == null) {
       endings =
           placements.endings().stream()
@@ -163,6 +169,7 @@ final class LeftRows {
     Map<Integer, LaneProgress> latest = new TreeMap<>();
     endings.getOrDefault(table.table(), List.of()).stream()
         .filter(lane -> lane.placement().topic().equals(table.topic()))
+        .filter(counts)
         // A lane that a retire mark has made after a lost history ends with no seq, and no rows.
         .sorted(Comparator.comparingLong(LaneProgress::seq))
         .forEachOrdered(lane -> latest.put(lane.lane(), lane));

@@ -18,6 +18,7 @@ import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Session.Listing;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,14 +64,16 @@ class LeftRowsTest {
     assertStops();
   }
 
-  @Test
-  void aLeftOutPartitionThatIsRenamedStopsThoughANewEpochHasLeftOnlyAClosedLane() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLeftOutPartitionThatIsRenamedStopsThoughNewEpochsHaveLeftOnlyAClosedLane(int epochs) {
     leaveOut(3);
     LaneProgress ended = world.lanes.get(OLD).getFirst();
     world.endedLanes.add(ended);
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.mark(new Mark.Revive(ended.raise(Tombstone.of(ended.placement(), List.of()))));
     shard.mark(new Mark.Retire(ended.placement(), Long.MAX_VALUE, false, Cause.KEPT));
+    world.endedLanes.addAll(Collections.nCopies(epochs - 1, shard.lane()));
     world.lanes.put(OLD, List.of(shard.lane()));
     list(RENAMED);
     assertStops();
