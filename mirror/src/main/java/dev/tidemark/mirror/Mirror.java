@@ -64,12 +64,18 @@ public final class Mirror {
     }
   }
 
-  private void refuseAnUnfitTarget(Database database) {
-    if (database.holds("to_regnamespace(?) IS NOT NULL", Sql.quote(options.sourceSchema()))) {
+  private void refuseTheSource(Database database) {
+    if (database.holds(
+        "EXISTS (SELECT FROM pg_catalog.pg_namespace WHERE nspname::text = ?)",
+        options.sourceSchema())) {
       throw new MirrorException(
           "%s has the schema %s, so it is the pipeline's source or a copy of it; use another database"
               .formatted(options.target(), options.sourceSchema()));
     }
+  }
+
+  private void refuseAnUnfitTarget(Database database) {
+    refuseTheSource(database);
     if (database.holds("current_setting('server_encoding') NOT IN ('UTF8', 'SQL_ASCII')")) {
       throw new MirrorException("the target's encoding must be UTF8, which can hold any value");
     }
@@ -97,6 +103,8 @@ public final class Mirror {
           applier.showLife();
           continue;
         }
+        // The source has no such schema until the first node has set it up.
+        refuseTheSource(database);
         if (!applier.apply(parcel)) {
           return;
         }

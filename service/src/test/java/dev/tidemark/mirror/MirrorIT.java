@@ -2,6 +2,7 @@ package dev.tidemark.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.config.Sources;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
@@ -245,12 +246,27 @@ class MirrorIT {
 
   @Test
   void theSourceIsRefusedAsATarget() {
+    rig.watch().awaitCaughtUp();
     CommandResult refused =
         rig.run("mirror", "--to", server.url().replace("127.0.0.1", "localhost"));
     assertThat(refused.code()).isOne();
     assertThat(refused.err()).contains("is the pipeline's source");
     assertThat(server.query("SELECT to_regnamespace('tidemark_mirror')")).isNull();
     assertThat(rig.run("mirror", "--to", "mysql://127.0.0.1/x").code()).isEqualTo(2);
+  }
+
+  @Test
+  void aRunningMirrorStopsOnceItsTargetIsSetUpAsTheSource() {
+    try (TestMirror mirror = new TestMirror(rig, "late")) {
+      JavaProcess process = mirror.start("public.fixed");
+      mirror.await("SELECT count(*) > 0 FROM fixed", "t");
+
+      String schema = Sources.jdbc("--to", server.url(), Rig.NAME).pipelineSchema();
+      mirror.execute("CREATE SCHEMA " + schema);
+
+      assertThat(process.awaitExit(Programs.PATIENCE)).isOne();
+      assertThat(process.output()).contains("is the pipeline's source");
+    }
   }
 
   private static CompletableFuture<Void> repeat(AtomicBoolean whileTrue, Runnable task) {
