@@ -126,7 +126,7 @@
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
-          <version>3.5.4</version>
+          <version>3.5.5</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED -Xmx2g --add-opens java.base/jdk.internal.vm=ALL-UNNAMED</argLine>
             <forkCount>${test.forks}</forkCount>
@@ -136,14 +136,14 @@
         </plugin>
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
-          <version>3.5.4</version>
+          <version>3.5.5</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
             <systemPropertyVariables>
               <tidemark.child.options>-XX:TieredStopAtLevel=${compiler.tier}</tidemark.child.options>
               <class.archive>${class.archive}</class.archive>
             </systemPropertyVariables>
-            <!-- The same on every machine, and with the slowest classes early. -->
+            <!-- The same on every machine. -->
             <runOrder>alphabetical</runOrder>
             <includes>
               <include>${integration.tests}</include>

@@ -89,4 +89,21 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- .ci/run gives this module's tests a Maven of their own, so that no other module waits for them. -->
+    <profile>
+      <id>ci</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skipTests>true</skipTests>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -30,3 +30,28 @@ Two stretches leave most cores idle, and neither was changed. Building the modul
 
 **Runs do not share a machine well.** Every rig polls while it waits, so an overloaded machine does more work for the same tests. Beside eight other jobs, at loads of 130 to 290,
 three runs got through 47 to 90 classes in about 17 minutes each, and were given up. Taking turns was faster for all.
+
+## When it had grown to 37 minutes
+
+The times below come from one run on a loaded machine. `core` took the first 6 to 8 minutes, as every other module waited for its simulations.
+Then the 220 classes of `service` took 16,600 s between them, in ten forks. The other three modules had 2,900 s.
+
+We replayed those times through a model of the forks, with `LeftRowsIT` (953 s) split. It assumes that more forks slow no class down.
+
+| forks | minutes, in alphabetical order | in reverse | slowest first |
+|---|---|---|---|
+| 10 | 29.7 | | 27.7 |
+| 16 | 19.4 | 19.9 | 17.3 |
+| 18 | 17.3 | 18.2 | 15.4 |
+| 20 | 16.3 | 16.8 | 13.9 |
+
+Two tests with one node each, on two cores, kept about 1.4 cores busy, so about 22 forks fill 32 cores. `.ci/run` now gives 17 to `service`, and 2 to each of the other three modules.
+With the slowest first, no class but `LeftRowsIT` has to be split, as the next takes 9 minutes. Failsafe 3.5.5 is the first that lets us name its file of times.
+
+The tests of `core` get a Maven of their own, under `nice`. A module for the simulations would have kept it to one command, but could not have lowered their priority.
+Fewer visible cores would have tamed them too, but `SimulatorTest` counts its seeds by those, so only the common pool is made smaller.
+
+A dry run of JUnit selected the same 494 classes, with the same counts, before and after. A planted failure on either side failed the script.
+
+The rig was left alone. In those two tests the largest costs were the broker's request threads (44 of 256 CPU seconds), the test JVM's compilers (33), and the nodes' main threads (26) and compilers (18).
+In the loaded run a node's restart took 7 to 9 s, which we took for an idle wait. Alone it took under 3 s.

@@ -97,6 +97,22 @@
   </build>
 
   <profiles>
+    <!-- For .ci/run. These tests take longest, so they get most of the machine, the slowest class first. -->
+    <profile>
+      <id>ci</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <forkCount>0.54C</forkCount>
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>times</runOrderStatisticsFileChecksum>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Adds target/tidemark-VERSION.tar.gz. -->
     <profile>
       <id>release</id>
