@@ -18,7 +18,7 @@ Values cannot reconcile pieces that have snapshots of their own. Read page 0, le
 1. A row that is not changed stays on its page for as long as the table keeps its file. Pruning and vacuum move rows only within a page.
 2. The journal has the page of each half of each change, from a start mark that says `byPage` until that copy ends. So the output is still a function of the journal.
 3. A copy knows one file: that of the first change or chunk that it meets. A change or a chunk of another file, or a change with no page, freezes the lane, and the next start repairs it. Nothing is guessed.
-4. Only a first copy goes by page. A repair, and the copy after a `TRUNCATE`, do not.
+4. The copy after a `TRUNCATE` does not go by page. A repair does so [in another way](cheap-repairs.md#a-keyless-repair-by-page).
 
 ## Where the pages come from
 `pgoutput` sends no `ctid`, but it sends each change's position in the log, and `pg_walinspect` gives the blocks of the record there. The slot keeps that log until the relay has confirmed it.
@@ -42,7 +42,6 @@ During a first copy, a row's count used to be zero or the source's. By page it c
 Counts add up, so one that is wrong in mid-copy is still wrong when the table is live, where both compare exactly.
 
 ## Not done
-- **A keyless repair** still reads the source under one snapshot. It would need the scan of the third option: a token for each short read, and the window's halves judged by their pages.
 - **The store** has no pages.
 - **Pages are looked up from the start mark on,** also while a table waits for its turn. Nothing was timed but the lookup itself.
 - **Keyed tables with random keys** could go by page too, and so spare their runs.

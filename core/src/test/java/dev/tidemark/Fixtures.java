@@ -5,6 +5,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
@@ -20,7 +21,9 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.source.gate.GateHistories;
 import dev.tidemark.source.gate.Gates;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -150,6 +153,19 @@ public final class Fixtures {
         0,
         false,
         null);
+  }
+
+  /** The same report, with this cause for its copy. */
+  public static LaneProgress because(LaneProgress lane, @Nullable Recopy cause) {
+    try {
+      List<Object> values = new ArrayList<>();
+      for (RecordComponent part : LaneProgress.class.getRecordComponents()) {
+        values.add(part.getType() == Recopy.class ? cause : part.getAccessor().invoke(lane));
+      }
+      return (LaneProgress) LaneProgress.class.getConstructors()[0].newInstance(values.toArray());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("a report is a record", e);
+    }
   }
 
   public static Mark.Start withSeqBase(Mark.Start start, long base) {

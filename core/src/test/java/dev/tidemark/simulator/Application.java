@@ -27,6 +27,9 @@ final class Application {
   private final int rows;
   private final double keyedRate;
 
+  /** While set, it writes only when it is asked to. */
+  boolean rests;
+
   Application(World world, Database database, int rows, double keyedRate) {
     this.keyedRate = keyedRate;
     this.world = world;
@@ -39,11 +42,17 @@ final class Application {
     world.after(
         1 + world.random.nextInt(2 * meanGapMillis),
         () -> {
-          if (world.now() >= database.downUntil && !database.relations.isEmpty()) {
-            world.spawn(host, () -> transact(slowRate));
+          if (!rests) {
+            writeOnce(slowRate);
           }
           write(meanGapMillis, slowRate);
         });
+  }
+
+  void writeOnce(double slowRate) {
+    if (world.now() >= database.downUntil && !database.relations.isEmpty()) {
+      world.spawn(host, () -> transact(slowRate));
+    }
   }
 
   /** Does nothing if the name is taken. */

@@ -18,6 +18,8 @@ final class Connection {
   /** The relation whose snapshot it holds, and the id under which that is shared. */
   long reading;
 
+  boolean hasJustOpenedAWindow;
+
   SimulatedSnapshot snapshot;
 
   final Database database;

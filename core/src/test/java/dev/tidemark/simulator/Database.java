@@ -72,6 +72,10 @@ final class Database {
   final World world;
   final World.Bell changed;
   final StoredPages pages = new StoredPages();
+
+  /** Runs at each mark of a scan that only compares. */
+  Runnable onCompared = () -> {};
+
   final LaneFunctions laneFunctions = new LaneFunctions();
   final List<Relation> relations = new ArrayList<>();
   final TreeMap<Long, Commit> log = new TreeMap<>();
@@ -335,17 +339,34 @@ final class Database {
     }
   }
 
+  /** A page that is not known costs a copy by page as much as a rewrite does. */
+  void noteLookUp() {
+    if (pages.lookUpsFail) {
+      world.count("pages not known");
+      relations.stream()
+          .filter(relation -> pages.askedFor.contains(relation.id))
+          .forEach(relation -> rewrittenMicros.put(relation.name, micros()));
+    }
+  }
+
   /**
    * Now and then it crashes, or its tables are rewritten, at this point, which other faults seldom
    * hit.
    */
   void noteStored(StoredScan scan) {
-    if (scan.byKey() && world.chance(0.02)) {
+    boolean shared = scan.file() == 0;
+    if (scan.compares()) {
+      onCompared.run();
+    }
+    if (!shared && world.chance(0.02)) {
       relations.forEach(this::rewrite);
-    } else if (scan.byKey() && world.chance(0.01)) {
+    } else if (!shared && world.chance(0.01)) {
       world.after(0, this::crash);
     }
-    if (!scan.byKey()) {
+    if (scan.byPage()) {
+      world.count("scan by page for a repair");
+    }
+    if (shared) {
       world.count("scan of a keyless repair stored");
     } else if (crashesByScan.computeIfAbsent(scan.read(), _ -> crashes) < crashes) {
       world.count("scan resumed after a crash");

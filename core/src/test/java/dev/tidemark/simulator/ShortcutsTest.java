@@ -19,7 +19,7 @@ class ShortcutsTest {
         "merge/window/Reconciler",
         "count += window.count();",
         "count = Math.max(0, window.count());"),
-    REPLAY_WHOLE_WINDOW("merge/window/Windows", "!high.token().sees(txid)", "true"),
+    REPLAY_WHOLE_WINDOW("merge/window/Windows", "!tokenOf.apply(kept).sees(txid)", "true"),
     WINDOW_STARTS_AT_LOW_MARK(
         "merge/window/Windows",
         "open.putIfAbsent(",
@@ -36,7 +36,9 @@ class ShortcutsTest {
     FORGET_WHAT_A_TOUCHED_KEY_HAD_EMITTED(
         "merge/window/KeyReconciler", "? 0 : read) - emitted", "? emitted : read) - emitted"),
     RESUME_A_SCAN_AFTER_A_REWRITE(
-        "copy/reader/SourcePieceJob", "snapshot.file() != work.scan().file()", "false"),
+        "copy/reader/SourcePieceJob",
+        "snapshot.take(context).file() != work.scan().file()",
+        "snapshot.take(context) == null"),
     WAIT_FOR_THE_CAP_INSIDE_A_SNAPSHOT(
         "copy/reader/ReadJob",
         "case CLOSE_SNAPSHOT ->",
@@ -73,6 +75,17 @@ class ShortcutsTest {
         "true",
         "copy/reader/PageRanges",
         "Page.fileOf(range) == snapshot.file()",
+        "true"),
+    JUDGE_ALL_PAGES_BY_THE_FIRST_TOKEN(
+        "merge/window/Windows", "pages.at(ValueAxis.pageOf(located))", "high.token()"),
+    TAKE_A_SMALL_TABLE_FOR_UNCHANGED(
+        "copy/task/Repair", "digest.equals(table)", "digest.rows() == table.rows()"),
+    TRUST_A_COMPARISON_UNDER_WRITES(
+        "merge/merger/LaneMerger",
+        "copy.hasHadChanges()",
+        "false",
+        "model/progress/LaneProgress",
+        "frozen.earlySeq() == earlySeq",
         "true"),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(

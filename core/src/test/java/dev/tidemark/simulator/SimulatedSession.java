@@ -189,10 +189,15 @@ final class SimulatedSession implements Session, Protection {
         database.quietPos = quietPos;
       }
       marks.forEach(mark -> noteStop(Mark.decode(Slice.of(mark))));
-      if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Scanned scan && scan.byKey()) {
+      Mark first = Mark.decode(Slice.of(marks.getFirst()));
+      connection.hasJustOpenedAWindow = first instanceof Mark.Low;
+      if (first instanceof Mark.Unchanged) {
+        database.world.count("scan found a table unchanged");
+      }
+      if (first instanceof Mark.Scanned scan && scan.byKey()) {
         database.world.count(scan.repair() ? "scan by key for a repair" : "scan by key");
       }
-      if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Stored(_, StoredScan scan)) {
+      if (first instanceof Mark.Stored(_, StoredScan scan)) {
         database.noteStored(scan);
       }
       for (byte[] mark : marks) {

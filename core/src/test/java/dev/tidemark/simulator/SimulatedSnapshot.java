@@ -124,8 +124,8 @@ final class SimulatedSnapshot implements Snapshot {
 
   @Override
   public long extent() {
-    // A scan by key relies on the true end. Any other read must also find the rows beyond.
-    if (!keyed) {
+    // A scan relies on the true end. A copy by page must also find the rows beyond.
+    if (!keyed && !connection.hasJustOpenedAWindow) {
       return Math.min(rows.size(), StoredPages.EXTENT);
     }
     return rowsById.entrySet().stream()

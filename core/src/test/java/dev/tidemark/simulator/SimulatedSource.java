@@ -171,7 +171,10 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
 
     @Override
     public List<Pages> pages(List<Long> addresses) {
-      return connection.call(() -> addresses.stream().map(database.pages::at).toList());
+      return connection.call(() -> {
+        database.noteLookUp();
+        return addresses.stream().map(database.pages::at).toList();
+      });
     }
 
     @Override

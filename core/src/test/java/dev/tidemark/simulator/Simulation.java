@@ -49,6 +49,7 @@ public final class Simulation {
     hangsReads = seed % 11 < 3;
     database = new Database(world);
     database.pages.areTold = world.chance(0.4);
+    database.pages.lookUpsFail = seed % 13 == 4;
     database.hasSecrets = setup.config().excludesColumns();
     database.migrates = seed % 2 == 0;
     broker =
@@ -166,12 +167,33 @@ public final class Simulation {
       faults.loseLog();
       awaitLive();
     }
+    if (world.chance(setup.hasLargeTables() ? 0.6 : 0.1)) {
+      loseQuietLog(faults);
+    }
     try {
       broker.oracle.healed();
     } catch (AssertionError verdict) {
       // As in a fiber, the cause shows that an oracle has spoken.
       throw new AssertionError(verdict.getMessage(), verdict);
     }
+  }
+
+  /** Most tables then still match their digests, or do until a write lands in their repair. */
+  private void loseQuietLog(Faults faults) {
+    application.rests = true;
+    world.runUntil(() -> false, 1000);
+    double writeRate = world.pick(List.of(0.0, 0.1, 0.3));
+    database.onCompared =
+        () -> {
+          if (world.chance(writeRate)) {
+            application.writeOnce(0);
+          }
+        };
+    for (int count = world.random.nextInt(3); count > 0; count--) {
+      world.after(world.random.nextInt(1000), () -> application.writeOnce(0));
+    }
+    faults.loseLog();
+    awaitLive();
   }
 
   private void awaitLive() {

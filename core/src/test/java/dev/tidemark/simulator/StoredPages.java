@@ -26,6 +26,9 @@ final class StoredPages {
   /** Whether this source tells pages, as one with the extension for that does. */
   boolean areTold;
 
+  /** Whether it says that it does, and then knows none. */
+  boolean lookUpsFail;
+
   /** The relations that the coordinator has been about to start by page. */
   final Set<Long> askedFor = new HashSet<>();
 
@@ -53,7 +56,7 @@ final class StoredPages {
   }
 
   Pages at(long address) {
-    return changes.get((int) address - 1);
+    return lookUpsFail ? Pages.UNKNOWN : changes.get((int) address - 1);
   }
 
   private Page pageOf(Relation table, long row, Slice image) {

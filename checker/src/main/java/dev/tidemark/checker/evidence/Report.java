@@ -7,7 +7,7 @@ package dev.tidemark.checker.evidence;
  * @param previousPos the shard's last position at which the lane is known not to have changed yet
  * @param gapTo zero if there has been no gap
  * @param eventsTo {@code Long.MAX_VALUE} unless a gap is still open
- * @param byPage whether it is being copied by page
+ * @param byPage whether it is being copied or repaired by page
  */
 public record Report(
     int epoch,
@@ -26,6 +26,11 @@ public record Report(
     long eventsTo,
     boolean byPage,
     int alterations) {
+  /** A repair by page still puts each row right at once. */
+  public boolean isFirstCopyByPage() {
+    return byPage && !state.equals("repairing");
+  }
+
   public boolean live() {
     return state.equals("live");
   }

@@ -65,10 +65,10 @@ public final class Timeline {
   public void add(Report report) {
     Report previous = latest;
     latest = report;
-    if (previous != null && previous.byPage()) {
+    if (previous != null && previous.isFirstCopyByPage()) {
       copiesByPage.put(previous.generation(), report.pos());
     }
-    if (report.byPage()) {
+    if (report.isFirstCopyByPage()) {
       copiesByPage.put(report.generation(), Long.MAX_VALUE);
     }
     if (previous != null && previous.epoch() != report.epoch()) {

@@ -41,7 +41,8 @@ record Generation(int epoch, long pos, boolean retracting) {
         return Optional.empty();
       }
     }
-    return Optional.of(new Repair(records, digest, retracting, null));
+    boolean mayMatch = lanes.stream().allMatch(LaneProgress::mayMatchItsTable);
+    return Optional.of(new Repair(records, digest, retracting, null, mayMatch));
   }
 
   private boolean includes(LaneProgress lane) {

@@ -24,10 +24,14 @@ record PiecePlan(IssuedTasks issuedTasks) {
   /** Keeps up to {@code most} tasks under way. */
   void issue(CopyView table, StoredScan scan, @Nullable Repair repair, int most) {
     NavigableSet<Integer> missing =
-        new TreeSet<>(IntStream.range(0, scan.layout().pieces()).boxed().toList());
+        new TreeSet<>(IntStream.range(0, scan.pieceCount()).boxed().toList());
     scan.pieces().forEach(piece -> missing.remove(piece.number()));
     Placement placement = table.capture().placement();
-    if (repair != null && scan.contradicts(repair.digest())) {
+    if (scan.compares() && (repair == null || !repair.mayMatch())) {
+      issuedTasks.dropIf(
+          issued -> issued.is(Kind.PIECE) && issued.status().piece() != TaskStatus.NO_PIECE);
+      announce(table, scan, new Mark.GiveUp(placement, scan.read()));
+    } else if (repair != null && scan.contradicts(repair.digest())) {
       announce(table, scan, new Mark.OutputLost(placement, table.generation()));
     } else if (missing.isEmpty()) {
       announce(table, scan, scan.finished(placement, table.generation()));
@@ -38,7 +42,7 @@ record PiecePlan(IssuedTasks issuedTasks) {
       standing.forEach(status -> missing.remove(status.piece()));
       long busy = standing.stream().filter(status -> !status.phase().ended()).count();
       for (; busy < most && !missing.isEmpty() && !issuedTasks.backingOff(); busy++) {
-        // The earlier output comes first: if it has expired, the source need not be read for it.
+        // The earlier output comes first: if it is damaged, the source need not be read for it.
         Work work = new Work.Piece(scan.withOnly(List.of()), missing.removeLast(), repair);
         issuedTasks.issue(table, Urgency.BULK, work);
       }

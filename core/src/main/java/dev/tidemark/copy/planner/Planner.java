@@ -177,9 +177,10 @@ public final class Planner implements Planning {
   }
 
   /**
-   * The one table that may use the shard's room for runs: the one that has begun, or the largest.
-   * After a pause two may have begun. A scan holds its readers until it is given its last piece,
-   * whereas the folds of a finished one need only readers, so the scan comes first.
+   * The one table that may use the shard's room for runs: the one that has begun, or the smallest
+   * repair, or the largest copy. After a pause two may have begun. A scan holds its readers until
+   * it is given its last piece, whereas the folds of a finished one need only readers, so the scan
+   * comes first.
    */
   private Optional<TablePlan> scanner() {
     return tables.values().stream()
@@ -187,7 +188,8 @@ public final class Planner implements Planning {
         .max(
             Comparator.comparing(TablePlan::hasScanTasks)
                 .thenComparing(TablePlan::scanning)
-                .thenComparingLong(Planner::size));
+                .thenComparing(table -> table.table().repair())
+                .thenComparingLong(table -> table.table().repair() ? -size(table) : size(table)));
   }
 
   /**

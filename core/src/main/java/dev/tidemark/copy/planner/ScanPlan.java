@@ -66,6 +66,9 @@ final class ScanPlan {
 
   private long learnedMillis;
 
+  /** Whether a repair's table has turned out not to match its digest. */
+  private boolean differs;
+
   /** Doubles each time that it runs out, so that a scan begins however long the lag stays. */
   private long patienceMillis = LAG_MILLIS;
 
@@ -131,16 +134,22 @@ final class ScanPlan {
     }
   }
 
-  void scan(CopyView table, @Nullable Repair repair, int readers) {
+  /** A repair that may match is first only compared, which stores no rows. */
+  void scan(CopyView table, @Nullable Repair frozen, int readers) {
     Optional<StoredScan> stored = table.storedScan();
+    differs |=
+        stored
+            .filter(one -> !one.compares() || (frozen != null && one.contradicts(frozen.digest())))
+            .isPresent();
+    Repair repair = frozen != null && differs ? frozen.differing() : frozen;
     long read = stored.map(StoredScan::read).orElse(0L);
     issuedTasks.dropIf(issued -> issued.is(Kind.PIECE) && issued.status().read() != read);
     if (stored.isEmpty()) {
-      share(table, repair != null, readers);
+      share(table, repair, readers);
       return;
     }
     reset();
-    table.showScan(100 * stored.get().pieces().size() / stored.get().layout().pieces());
+    table.showScan(100 * stored.get().pieces().size() / stored.get().pieceCount());
     if (sweeper.spares(read)) {
       // Some wait in the nodes' queues, which hides the round trip.
       new PiecePlan(issuedTasks).issue(table, stored.get(), repair, readers + readers / 2);
@@ -148,7 +157,7 @@ final class ScanPlan {
   }
 
   /** Opens a scan, and directs its tasks for as long as they share a snapshot. */
-  private void share(CopyView table, boolean repair, int readers) {
+  private void share(CopyView table, @Nullable Repair repair, int readers) {
     if (issuedTasks.standing(Kind.SCAN).anyMatch(issued -> issued.status().pos() > 0)) {
       return;
     }
@@ -172,11 +181,12 @@ final class ScanPlan {
         && tasks().stream().allMatch(IssuedTask::raced)
         && !issuedTasks.backingOff()) {
       long chunks = table.estimatedBytes() / chunkBytes;
-      ScanLayout layout = ScanLayout.of(chunks, readers, repair);
-      if (!table.capture().shape().key().isEmpty()) {
+      ScanLayout layout = ScanLayout.of(chunks, readers, repair != null);
+      if (!table.capture().shape().key().isEmpty()
+          || (repair != null && (repair.mayMatch() || table.capture().byPage()))) {
         layout = layout.toResume(chunks, readers);
       }
-      issue(table, new Work.Scan(layout, null, List.of(), List.of(), List.of(), true));
+      issue(table, new Work.Scan(layout, null, List.of(), List.of(), List.of(), true, repair));
     }
   }
 
@@ -197,6 +207,7 @@ final class ScanPlan {
 
   /** Returns how many tasks were issued, at most {@code room}. */
   int fold(CopyView table, Mark.Scanned scanned, List<Chunk> uncovered, int room) {
+    differs = true;
     int stretches = scanned.stretches();
     Set<Chunk> taken = new HashSet<>();
     issuedTasks.standing(Kind.FOLD).forEach(issued -> taken.add(issued.status().chunk()));

@@ -29,9 +29,6 @@ final class TablePlan {
   /** A tiny table is at most this part of a chunk. */
   private static final int TINY_PER_CHUNK = 4;
 
-  /** Reading a longer history back would keep the rest of a batch waiting. */
-  private static final long BATCH_RECORDS = 20_000;
-
   /** A batch that fails does not say which of its tables was to blame. */
   private static final int BATCH_ATTEMPTS = 2;
 
@@ -261,14 +258,10 @@ final class TablePlan {
   }
 
   private boolean fitsBatch(Optional<Repair> repair) {
-    long records =
-        repair.stream()
-            .flatMap(earlier -> earlier.lanes().stream())
-            .mapToLong(lane -> lane.lastSeq() - lane.firstSeq())
-            .sum();
+
     return tiny()
         && !table.retracting()
-        && records < BATCH_RECORDS
+        && repair.map(earlier -> earlier.mayMatch() || earlier.fitsBatch()).orElse(true)
         && ranges.issued() < BATCH_ATTEMPTS
         && issuedTasks.all().findAny().isEmpty()
         && table.uncovered().equals(List.of(Chunk.of(Range.ALL)));

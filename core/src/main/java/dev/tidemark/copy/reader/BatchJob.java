@@ -38,9 +38,9 @@ final class BatchJob implements Job {
   private static final int SUBTRACTIONS_AT_ONCE = 8;
 
   private enum Stage {
-    SUBTRACT,
     OPEN_WINDOWS,
     READ,
+    SUBTRACT,
     STAGE,
     OFFER
   }
@@ -59,7 +59,7 @@ final class BatchJob implements Job {
   private final Set<SmallRead> misfits = ConcurrentHashMap.newKeySet();
   private final AtomicLong heldBytes = new AtomicLong();
   private final List<Mark> lastMarks = new ArrayList<>();
-  private Stage stage = Stage.SUBTRACT;
+  private Stage stage = Stage.OPEN_WINDOWS;
   private @Nullable CompletableFuture<Void> subtracting;
   private @Nullable ReadJob alone;
 
@@ -69,6 +69,7 @@ final class BatchJob implements Job {
     for (LocalTask task : all) {
       tables.add(new SmallRead(context.forTask(task)));
     }
+    unread.addAll(tables);
   }
 
   @Override
@@ -77,12 +78,12 @@ final class BatchJob implements Job {
       return alone.step(nowMillis);
     }
     return switch (stage) {
-      case SUBTRACT -> subtract();
       case OPEN_WINDOWS -> {
         mark(unread.stream().map(SmallRead::open).toList());
         yield next(Stage.READ);
       }
-      case READ -> unread.isEmpty() ? next(Stage.STAGE) : read();
+      case READ -> unread.isEmpty() ? next(Stage.SUBTRACT) : read();
+      case SUBTRACT -> subtract();
       case STAGE -> context.pace().isPaid() ? stage() : awaitPace();
       case OFFER -> offer();
     };
@@ -109,7 +110,7 @@ final class BatchJob implements Job {
   private TaskRunner.Step subtract() {
     if (subtracting == null) {
       Queue<SmallRead> repairs = new ConcurrentLinkedQueue<>(tables);
-      repairs.removeIf(table -> !table.isRepair());
+      repairs.removeIf(table -> !table.owesSubtraction());
       subtracting =
           CompletableFuture.allOf(
               Stream.generate(
@@ -121,17 +122,17 @@ final class BatchJob implements Job {
       return TaskRunner.Step.WAITING;
     }
     subtracting.join();
-    tables.stream().filter(table -> !table.isRepair() || table.isSubtracted()).forEach(unread::add);
-    return next(Stage.OPEN_WINDOWS);
+    return next(Stage.STAGE);
   }
 
   private void subtract(Queue<SmallRead> repairs) {
-    for (SmallRead table; !isFull() && (table = repairs.poll()) != null; ) {
+    for (SmallRead table; heldBytes.get() < mostBytes() && (table = repairs.poll()) != null; ) {
       try {
+        long before = table.bytes();
         if (!LargeRowLock.step(table::subtract)) {
           misfits.add(table);
         }
-        heldBytes.addAndGet(table.bytes());
+        heldBytes.addAndGet(table.bytes() - before);
         beat();
       } catch (CancellationException e) {
         misfits.add(table);
@@ -183,8 +184,7 @@ final class BatchJob implements Job {
 
     private void requireRoom() {
       long readBytes = unread.getFirst().readBytes();
-      long chunkBytes = context.limits().chunkBytes();
-      if (readBytes > chunkBytes || heldBytes.get() + readBytes > 3 * chunkBytes) {
+      if (readBytes > context.limits().chunkBytes() || heldBytes.get() + readBytes > mostBytes()) {
         throw new TooLargeException();
       }
     }
@@ -240,6 +240,10 @@ final class BatchJob implements Job {
 
   private void beat() {
     all.forEach(LocalTask::beat);
+  }
+
+  private long mostBytes() {
+    return 3 * context.limits().chunkBytes();
   }
 
   private boolean isFull() {

@@ -4,6 +4,7 @@ import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
+import dev.tidemark.model.mark.ScanLayout;
 import dev.tidemark.model.row.PairedCount;
 import dev.tidemark.model.row.RowMultiset;
 import java.util.Optional;
@@ -30,8 +31,9 @@ final class FoldJob implements Job {
     Mark.Scanned scan = work.scan();
     if (runsRead < scan.runs().size()) {
       // If a run is gone, closing the window makes the planner scan again for what is left.
-      // A repair's first half of runs are the source's.
-      boolean paired = scan.byKey() && scan.repair() && runsRead < scan.runs().size() / 2;
+      // A repair's last runs are of the earlier output.
+      int sourceRuns = scan.runs().size() - ScanLayout.outputPieces(scan.stretches());
+      boolean paired = scan.byKey() && scan.repair() && runsRead < sourceRuns;
       return add(scan.runs().get(runsRead++), paired)
           ? TaskRunner.Step.BUSY
           : context.finish(new Mark.GiveUp(context.placement(), scan.read()));

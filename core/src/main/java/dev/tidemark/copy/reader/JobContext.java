@@ -82,10 +82,17 @@ record JobContext(
   }
 
   /** Stores the piece that this task has read, and says so in its last mark. */
-  TaskRunner.Step finish(Work.Piece work, RowMultiset rows, @Nullable Digest emitted) {
+  TaskRunner.Step finish(
+      Work.Piece work,
+      RowMultiset rows,
+      @Nullable Digest digest,
+      List<StoredScan.PagesRead> reads) {
     int stretches = work.scan().layout().stretches();
-    RunAddress run = new RunWriter(this, work.number(), null).write(rows.sorted(), stretches);
-    StoredScan.Piece piece = new StoredScan.Piece(work.number(), run, emitted);
+    RunAddress run =
+        work.scan().compares()
+            ? null
+            : new RunWriter(this, work.number(), null).write(rows.sorted(), stretches);
+    StoredScan.Piece piece = new StoredScan.Piece(work.number(), run, digest, reads);
     return finish(new Mark.Stored(placement(), work.scan().withOnly(List.of(piece))));
   }
 

@@ -4,39 +4,37 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.copy.task.Work;
+import dev.tidemark.model.mark.ScanLayout;
 import dev.tidemark.model.row.RowMultiset;
 import java.util.List;
 
 /** Adds a part of the earlier output to a repair's scan. It holds no snapshot. */
 final class OutputPieceJob implements Job {
-  private static final int BEATS_PER_KEEP_ALIVE = 8;
 
   private final JobContext context;
   private final Work.Piece work;
   private final RowMultiset multiset;
   private final OutputSubtractor subtractor;
-  private long beats;
 
   OutputPieceJob(JobContext context, Work.Piece work) {
     this.context = context;
     this.work = work;
     multiset = context.limits().newTally(context.capture());
-    int parts = work.scan().layout().sourcePieces();
+    ScanLayout layout = work.scan().layout();
     List<Repair.Records> records =
-        share(requireNonNull(work.repair()).lanes(), work.number() - parts, parts);
+        share(
+            requireNonNull(work.repair()).lanes(),
+            work.number() - layout.sourcePieces(),
+            ScanLayout.outputPieces(layout.stretches()));
     subtractor = new OutputSubtractor(context, multiset, records, false, null);
-    subtractor.onBeat(() -> {
-      if (++beats % BEATS_PER_KEEP_ALIVE == 0) {
-        context.keepAlive(null);
-      }
-    });
+    subtractor.keepSessionAlive();
   }
 
   @Override
   public TaskRunner.Step step(long nowMillis) {
     TaskRunner.Step step = subtractor.step(nowMillis);
     return step == TaskRunner.Step.IDLE
-        ? context.finish(work, multiset, subtractor.digest())
+        ? context.finish(work, multiset, subtractor.digest(), List.of())
         : step;
   }
 
@@ -49,6 +47,6 @@ final class OutputPieceJob implements Job {
   private List<Repair.Records> share(List<Repair.Records> lanes, int part, int parts) {
     return context.capture().isCompacted()
         ? lanes.stream().filter(lane -> lane.lane() % parts == part).toList()
-        : lanes.stream().map(lane -> lane.part(part, parts)).toList();
+        : Repair.Records.part(lanes, part, parts);
   }
 }

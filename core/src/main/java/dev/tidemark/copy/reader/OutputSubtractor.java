@@ -28,6 +28,8 @@ final class OutputSubtractor {
 
   private static final int RECORD_BYTES = 1 << 10;
 
+  private static final int BEATS_PER_KEEP_ALIVE = 8;
+
   private final JobContext context;
   private final RowMultiset multiset;
   private final Deque<Repair.Records> left;
@@ -38,7 +40,8 @@ final class OutputSubtractor {
   private long bytesSinceBeat;
   private OptionalLong retryMillis = OptionalLong.empty();
   private boolean missing;
-  private Runnable onBeat = () -> {};
+  private boolean keepsSessionAlive;
+  private long beats;
 
   /** See {@link Repair#abandoned}. */
   OutputSubtractor(
@@ -61,9 +64,9 @@ final class OutputSubtractor {
     left = new ArrayDeque<>(records);
   }
 
-  /** Has this run for about each MiB, on the thread that steps. */
-  void onBeat(Runnable action) {
-    onBeat = action;
+  /** For one that steps on the session's own thread, which must have no snapshot open. */
+  void keepSessionAlive() {
+    keepsSessionAlive = true;
   }
 
   /** Returns {@code IDLE} once there is no more to find. */
@@ -166,7 +169,9 @@ final class OutputSubtractor {
       bytesSinceBeat = 0;
       context.localTask().checkCancelled();
       context.localTask().beat();
-      onBeat.run();
+      if (keepsSessionAlive && ++beats % BEATS_PER_KEEP_ALIVE == 0) {
+        context.keepAlive(null);
+      }
     }
   }
 

@@ -41,10 +41,11 @@ final class ReadJob implements Job {
   private final @Nullable Repair repair;
   private final RowMultiset multiset;
   private final OutputSubtractor subtractor;
+  private final HeldSnapshot snapshot = new HeldSnapshot();
   private Stage stage;
   private Range range;
   private long read;
-  private @Nullable Snapshot snapshot;
+
   private long snapshotMillis;
   private long readMillis;
   private double share;
@@ -69,7 +70,8 @@ final class ReadJob implements Job {
             repair == null ? List.of() : repair.lanes(),
             repair != null && repair.retracting(),
             repair == null ? null : repair.abandoned());
-    stage = repair == null ? Stage.OPEN_WINDOW : Stage.SUBTRACT;
+    subtractor.keepSessionAlive();
+    stage = repair == null || repair.mayMatch() ? Stage.OPEN_WINDOW : Stage.SUBTRACT;
   }
 
   @Override
@@ -84,7 +86,7 @@ final class ReadJob implements Job {
         snapshotMillis = nowMillis;
         yield repair != null && repair.retracting() ? readNothing() : takeSnapshot();
       }
-      case READ -> read(requireNonNull(snapshot), nowMillis);
+      case READ -> read(snapshot.get(), nowMillis);
       case CLOSE_SNAPSHOT -> endRead(nowMillis);
       case PACK -> context.pace().isPaid() ? pack(nowMillis) : TaskRunner.Step.WAITING;
       case ASIDE -> rejoin(requireNonNull(packing));
@@ -104,16 +106,16 @@ final class ReadJob implements Job {
 
   @Override
   public @Nullable Snapshot snapshot() {
-    return snapshot;
+    return snapshot.orNull();
   }
 
   @Override
   public void close() {
     multiset.close();
-    closeSnapshot();
+    snapshot.close();
   }
 
-  /** Comes first, so that neither the window nor the snapshot is open meanwhile. */
+  /** Unless the table may match, this comes first, so that no window is open meanwhile. */
   private TaskRunner.Step subtract(long nowMillis) {
     TaskRunner.Step step = subtractor.step(nowMillis);
     if (step != TaskRunner.Step.IDLE) {
@@ -122,15 +124,15 @@ final class ReadJob implements Job {
     Digest found = subtractor.digest();
     return found != null
             && (requireNonNull(repair).abandoned() != null || repair.digest().hasSumOf(found))
-        ? next(Stage.OPEN_WINDOW)
+        ? next(token == null ? Stage.OPEN_WINDOW : Stage.PACK)
         : context.finish(new Mark.OutputLost(context.placement(), context.generation()));
   }
 
   private TaskRunner.Step takeSnapshot() {
-    snapshot = context.session().snapshot(context.capture().shape());
+    Snapshot open = snapshot.take(context);
     boolean byPage = context.capture().byPage();
-    if (byPage && !PageRanges.fit(snapshot, range)) {
-      closeSnapshot();
+    if (byPage && !PageRanges.fit(open, range)) {
+      snapshot.close();
       return context.finish(new Mark.Rewritten(context.placement(), context.generation()));
     }
     if (!work.whole()) {
@@ -139,8 +141,8 @@ final class ReadJob implements Job {
       long rows = Math.max(1, bytes / (work.rowBytes() + ROW_OVERHEAD_BYTES));
       Optional<List<String>> bound =
           byPage
-              ? PageRanges.boundAfter(snapshot, range, rows)
-              : snapshot.boundAfter(context.capture().chunkColumns(), range, rows);
+              ? PageRanges.boundAfter(open, range, rows)
+              : open.boundAfter(context.capture().chunkColumns(), range, rows);
       if (bound.isPresent()) {
         // The rest of the range can go to another reader while this one is still reading.
         range = new Range(range.from(), bound.get());
@@ -171,9 +173,15 @@ final class ReadJob implements Job {
 
   /** Opening and closing a snapshot may wait for a standby, which says nothing of the rows. */
   private TaskRunner.Step endRead(long nowMillis) {
-    closeSnapshot();
+    snapshot.close();
     if (!work.whole()) {
       context.taskQueue().readSizes().took(context.capture().name(), share, nowMillis - readMillis);
+    }
+    if (repair != null && repair.mayMatch()) {
+      if (!repair.matches(Digest.of(multiset.sorted()))) {
+        return next(Stage.SUBTRACT);
+      }
+      multiset.clear();
     }
     return next(Stage.PACK);
   }
@@ -210,11 +218,5 @@ final class ReadJob implements Job {
   private TaskRunner.Step next(Stage following) {
     stage = following;
     return TaskRunner.Step.BUSY;
-  }
-
-  private void closeSnapshot() {
-    Snapshot open = snapshot;
-    snapshot = null;
-    Optional.ofNullable(open).ifPresent(Snapshot::close);
   }
 }

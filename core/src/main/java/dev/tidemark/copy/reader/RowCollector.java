@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.RowSink;
+import java.util.function.Consumer;
 
 /**
  * Adds a source's rows to a multiset, while it counts them for the rate cap and watches for
@@ -15,7 +16,7 @@ final class RowCollector implements RowSink, AutoCloseable {
   private static final int BATCH_BYTES = 64 << 10;
 
   private final JobContext context;
-  private final RowMultiset multiset;
+  private final Consumer<Slice> images;
   private final TableName table;
   private long rows;
   private long bytes;
@@ -24,15 +25,20 @@ final class RowCollector implements RowSink, AutoCloseable {
   private long accountedBytes;
 
   RowCollector(JobContext context, RowMultiset multiset) {
+    this(context, image -> multiset.add(image, 1));
+  }
+
+  /** For rows that go elsewhere. */
+  RowCollector(JobContext context, Consumer<Slice> images) {
     this.context = context;
-    this.multiset = multiset;
+    this.images = images;
     table = context.capture().name();
   }
 
   @Override
   public void accept(Slice image) {
     HeapRoom.requireForRows(table, image.length());
-    multiset.add(image, 1);
+    images.accept(image);
     rows++;
     long uncounted = Math.max(0, image.length() + 1 - aheadBytes);
     aheadBytes = 0;

@@ -2,6 +2,7 @@ package dev.tidemark.copy.reader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.copy.task.Repair;
 import dev.tidemark.copy.task.ScanState;
 import dev.tidemark.copy.task.ScanState.Opened;
 import dev.tidemark.copy.task.Work;
@@ -17,11 +18,13 @@ import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.source.Snapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens a scan. That is all for a keyed table, whose pieces need no common snapshot.
+ * Opens a scan. That is all if its pieces need no common snapshot: the table has a key, or its
+ * changes come with their pages, or it is only to be compared.
  *
  * <p>Counts of keyless rows are right only if all pieces see the same commits. So for any other
  * table this is one reader's part in a shared snapshot. It stays from piece to piece, so the scan
@@ -34,10 +37,12 @@ final class ScanJob implements Job {
   private static final int NONE = -1;
 
   private final JobContext context;
+  private final HeldSnapshot snapshot = new HeldSnapshot();
   private final Map<Integer, Piece> done = new TreeMap<>();
   private long read;
   private long lowPos;
-  private @Nullable Snapshot snapshot;
+  private @Nullable ExpiryProbe probe;
+  private boolean cannotCompare;
   private @Nullable Opened opened;
   private Work.@Nullable Scan answered;
   private int reading = NONE;
@@ -51,7 +56,7 @@ final class ScanJob implements Job {
   public TaskRunner.Step step(long nowMillis) {
     Work.Scan work = (Work.Scan) context.localTask().task().work();
     if (opened == null) {
-      return begin(work);
+      return begin(work, nowMillis);
     }
     if (work.opened() != null && !opened.equals(work.opened())) {
       // A task that ran twice has opened two scans, and the planner has chosen the other. Their
@@ -82,22 +87,31 @@ final class ScanJob implements Job {
 
   @Override
   public @Nullable Snapshot snapshot() {
-    return snapshot;
+    return snapshot.orNull();
   }
 
   @Override
   public void close() {
-    Snapshot open = snapshot;
-    snapshot = null;
-    if (open != null) {
-      open.close();
-    }
+    Optional.ofNullable(probe).ifPresent(ExpiryProbe::close);
+    snapshot.close();
   }
 
-  private TaskRunner.Step begin(Work.Scan work) {
+  private TaskRunner.Step begin(Work.Scan work, long nowMillis) {
     Opened toJoin = work.opened();
     if (toJoin != null) {
       return join(work, toJoin);
+    }
+    Repair repair = work.repair();
+    boolean compares = repair != null && repair.mayMatch() && !cannotCompare;
+    if (repair != null && !compares) {
+      probe = probe == null ? new ExpiryProbe(context, repair) : probe;
+      TaskRunner.Step step = probe.step(nowMillis);
+      if (step != TaskRunner.Step.IDLE) {
+        return step;
+      }
+      if (!probe.foundAll()) {
+        return context.finish(new Mark.OutputLost(context.placement(), context.generation()));
+      }
     }
     if (read == 0) {
       read = context.newRead();
@@ -105,30 +119,42 @@ final class ScanJob implements Job {
           context.mark(new Mark.Low(context.placement(), context.generation(), read, Range.ALL));
       return TaskRunner.Step.BUSY;
     }
+    return open(work, compares);
+  }
+
+  private TaskRunner.Step open(Work.Scan work, boolean compares) {
+    boolean byPage = !compares && work.layout().repair() && context.capture().byPage();
+    boolean keyed = !context.capture().shape().key().isEmpty();
     // Every later snapshot sees what the primary shows now. A standby's token may be ahead of it.
-    Token first = context.capture().shape().key().isEmpty() ? null : context.session().token();
-    Snapshot open = context.session().snapshot(context.capture().shape());
-    snapshot = open;
+    Token first = keyed || byPage || compares ? context.session().token() : null;
+    Snapshot open = snapshot.take(context);
     long extent = open.extent();
     long file = first == null ? 0 : open.file();
+    if (compares && file == 0) {
+      cannotCompare = true;
+      snapshot.close();
+      return TaskRunner.Step.BUSY;
+    }
     if (first == null || file == 0) {
       return share(work, new Opened(read, lowPos, open.token(), extent));
     }
-    close();
-    StoredScan scan = new StoredScan(read, first, extent, file, work.layout(), List.of());
+    Token extentToken = byPage ? open.token() : null;
+    snapshot.close();
+    StoredScan scan =
+        new StoredScan(read, first, extent, file, work.layout(), List.of(), compares, extentToken);
     return context.finish(new Mark.Stored(context.placement(), scan));
   }
 
   /** A task that finishes without a scan tells the planner that those snapshots are gone. */
   private TaskRunner.Step join(Work.Scan work, Opened scan) {
-    snapshot =
+    Optional<Snapshot> joined =
         work.shared().stream()
             .flatMap(id -> context.session().join(context.capture().shape(), id).stream())
             .limit(1)
             .findFirst()
-            .orElse(null);
+            .map(snapshot::hold);
     // A source that has restarted may use the same id for another snapshot.
-    return snapshot != null && snapshot.token().equals(scan.token())
+    return joined.filter(open -> open.token().equals(scan.token())).isPresent()
         ? share(work, scan)
         : TaskRunner.Step.IDLE;
   }
@@ -144,11 +170,10 @@ final class ScanJob implements Job {
     ScanLayout layout = work.layout();
     try (RowMultiset rows = context.limits().newTally(context.capture())) {
       try (RowCollector rowCollector = new RowCollector(context, rows)) {
-        requireNonNull(snapshot)
-            .readPiece(scan.extent(), reading, layout.sourcePieces(), rowCollector);
+        snapshot.get().readPiece(scan.extent(), reading, layout.sourcePieces(), rowCollector);
       }
       RunAddress run =
-          new RunWriter(context, reading, snapshot).write(rows.sorted(), layout.stretches());
+          new RunWriter(context, reading, snapshot.get()).write(rows.sorted(), layout.stretches());
       done.put(reading, new Piece(reading, run, Digest.EMPTY));
     }
     reading = NONE;
@@ -165,7 +190,7 @@ final class ScanJob implements Job {
             new ScanState(
                 work.layout(),
                 requireNonNull(opened),
-                requireNonNull(snapshot).share(),
+                snapshot.get().share(),
                 reading,
                 capped,
                 List.copyOf(news.values())));

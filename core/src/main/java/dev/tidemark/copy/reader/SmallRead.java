@@ -25,13 +25,13 @@ final class SmallRead {
   final JobContext context;
   private final @Nullable Repair repair;
 
-  /** For each lane: first the earlier output, negated, and after the read the chunk. */
+  /** For each lane: the rows read, and then the chunk. */
   private List<List<Segment>> lanes = List.of();
 
   private long read;
   private long bytes;
   private long readBytes;
-  private boolean subtracted;
+  private boolean owesSubtraction;
   private @Nullable RowMultiset multiset;
   private @Nullable RowCollector rowCollector;
   private @Nullable Token token;
@@ -41,16 +41,14 @@ final class SmallRead {
     repair = ((Work.Read) context.localTask().task().work()).repair();
   }
 
-  boolean isRepair() {
-    return repair != null;
-  }
-
+  /** Whether it has a chunk to offer. */
   boolean isRead() {
-    return token != null;
+    return token != null && !owesSubtraction;
   }
 
-  boolean isSubtracted() {
-    return subtracted;
+  /** Whether it has been read, and its earlier output has yet to be taken from its rows. */
+  boolean owesSubtraction() {
+    return owesSubtraction;
   }
 
   /** The size of the rows that have been packed. */
@@ -67,6 +65,9 @@ final class SmallRead {
   boolean subtract() {
     context.localTask().checkCancelled();
     Repair earlier = requireNonNull(repair);
+    if (!earlier.fitsBatch()) {
+      return false;
+    }
     try (RowMultiset emitted = newTally()) {
       OutputSubtractor subtractor =
           new OutputSubtractor(context, emitted, earlier.lanes(), false, null);
@@ -81,8 +82,9 @@ final class SmallRead {
           || !earlier.digest().hasSumOf(found)) {
         return false;
       }
+      lanes.forEach(lane -> lane.forEach(segment -> segment.forEach(emitted::add)));
       pack(emitted);
-      subtracted = true;
+      owesSubtraction = false;
       return true;
     }
   }
@@ -105,7 +107,11 @@ final class SmallRead {
   void finish(Token seen) {
     rowCollector().close();
     try (RowMultiset rows = requireNonNull(multiset)) {
-      lanes.forEach(lane -> lane.forEach(segment -> segment.forEach(rows::add)));
+      if (repair != null && repair.matches(Digest.of(rows.sorted()))) {
+        rows.clear();
+      } else {
+        owesSubtraction = repair != null;
+      }
       pack(rows);
     }
     multiset = null;
@@ -125,7 +131,7 @@ final class SmallRead {
         requireNonNull(token),
         Chunk.of(Range.ALL),
         staged,
-        isRepair(),
+        repair != null,
         true);
   }
 

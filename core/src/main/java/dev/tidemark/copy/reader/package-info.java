@@ -5,8 +5,8 @@
  * TaskQueue ─► TaskRunner (one connection) ─► Job
  *
  * read:           low mark ► snapshot ► multiset ► close snapshot ► (stage ► high mark)+
- * scan, keyed:    low mark ► stored mark ► (short snapshots ► run ► stored mark)+ ► scanned mark
- * scan, keyless:  low mark ► shared snapshot ► pieces, on many runners ► runs ► scanned mark
+ * scan, stored:   low mark ► stored mark ► (short snapshots ► run ► stored mark)+ ► scanned mark
+ * scan, shared:   low mark ► shared snapshot ► pieces, on many runners ► runs ► scanned mark
  * fold:           one stretch of every run ► multiset ► fold mark ► (stage ► high mark)+
  * </pre>
  *

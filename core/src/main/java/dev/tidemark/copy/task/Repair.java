@@ -3,6 +3,7 @@ package dev.tidemark.copy.task;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,37 @@ import org.jspecify.annotations.Nullable;
  * @param retracting whether to take the source table as empty
  * @param abandoned null unless each key's last record is to be taken, however many are missing, in
  *     which case the digest means nothing
+ * @param mayMatch whether the records need not be read if the table has this digest
  */
 public record Repair(
     List<Records> lanes,
     Digest digest,
     boolean retracting,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Abandoned abandoned) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Abandoned abandoned,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayMatch) {
+
+  private static final long BATCH_RECORDS = 20_000;
+
+  /** For records that must be read. */
+  public Repair(
+      List<Records> lanes, Digest digest, boolean retracting, @Nullable Abandoned abandoned) {
+    this(lanes, digest, retracting, abandoned, false);
+  }
+
+  /** Whether a table with this digest has nothing to correct. */
+  public boolean matches(Digest table) {
+    return mayMatch && digest.equals(table);
+  }
+
+  /** Reading a longer history back would keep the rest of a batch waiting. */
+  public boolean fitsBatch() {
+    return lanes.stream().mapToLong(Records::count).sum() < BATCH_RECORDS;
+  }
+
+  /** For a table that is known not to match. */
+  public Repair differing() {
+    return new Repair(lanes, digest, retracting, abandoned);
+  }
 
   /**
    * The records that a fresh copy has given up.
@@ -103,15 +129,36 @@ public record Repair(
       return new Records(lane, seq, lastSeq, last, altered);
     }
 
-    /** One of {@code parts} runs of seq that together make up these records. */
-    public Records part(int part, int parts) {
-      long count = lastSeq - firstSeq + 1;
-      return new Records(
-          lane,
-          firstSeq + count * part / parts,
-          firstSeq + count * (part + 1) / parts - 1,
-          last && part == parts - 1,
-          altered);
+    /** The first of them, if there is any. */
+    public Records onlyFirst() {
+      return new Records(lane, firstSeq, Math.min(firstSeq, lastSeq), false, altered);
+    }
+
+    /**
+     * One of {@code parts} equal shares of the lanes' records, laid end to end so that there are
+     * few cuts. A lane with no records goes to the share in which it would begin.
+     */
+    public static List<Records> part(List<Records> lanes, int part, int parts) {
+      long total = lanes.stream().mapToLong(Records::count).sum();
+      long from = total * part / parts;
+      long to = part == parts - 1 ? Long.MAX_VALUE : total * (part + 1) / parts;
+      List<Records> share = new ArrayList<>();
+      long start = 0;
+      for (Records own : lanes) {
+        long first = Math.max(from, start) - start;
+        long end = Math.min(to - start, own.count());
+        if (first < end || (own.count() == 0 && from <= start && start < to)) {
+          long lastSeq = own.firstSeq + end - 1;
+          boolean last = own.last && end == own.count();
+          share.add(new Records(own.lane, own.firstSeq + first, lastSeq, last, own.altered));
+        }
+        start += own.count();
+      }
+      return share;
+    }
+
+    private long count() {
+      return lastSeq - firstSeq + 1;
     }
   }
 }

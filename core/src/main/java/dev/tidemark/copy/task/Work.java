@@ -1,5 +1,6 @@
 package dev.tidemark.copy.task;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
@@ -33,6 +34,7 @@ public sealed interface Work {
    * @param done the pieces that the planner knows to be staged
    * @param anchor whether this task must keep the snapshot open, read whatever the caps say, and
    *     announce the result
+   * @param repair null unless this task is to open the scan of a repair
    */
   record Scan(
       ScanLayout layout,
@@ -40,8 +42,19 @@ public sealed interface Work {
       List<String> shared,
       List<Integer> todo,
       List<StoredScan.Piece> done,
-      boolean anchor)
-      implements Work {}
+      boolean anchor,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Repair repair)
+      implements Work {
+    public Scan(
+        ScanLayout layout,
+        ScanState.@Nullable Opened opened,
+        List<String> shared,
+        List<Integer> todo,
+        List<StoredScan.Piece> done,
+        boolean anchor) {
+      this(layout, opened, shared, todo, done, anchor, null);
+    }
+  }
 
   /**
    * Adds a piece to a stored scan.

@@ -56,7 +56,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   /**
    * @param truncatedBy the transaction whose truncate or alteration began the generation, or zero
-   * @param byPage only a first copy that a start mark began can be, as the relay looks pages up
+   * @param byPage only a copy or repair that a start mark began can be, as the relay looks pages up
    *     from there
    * @param file the one that its pages are of, if it goes by page and has met any; or zero
    */
@@ -74,7 +74,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long file) {
 
     static Saved start(Terms terms, Capture capture) {
-      boolean byPage = capture.byPage() && terms.mode() == Mode.FRESH;
+      boolean byPage = capture.byPage() && terms.mode() != Mode.RETRACT;
       boolean readsNothing = terms.mode() == Mode.RETRACT;
       long barrier = readsNothing ? 0 : UNKNOWN;
       return new Saved(
@@ -277,6 +277,11 @@ final class LaneCopy implements CopyView, AutoCloseable {
     }
   }
 
+  /** Whether an uncovered row has changed in this generation. */
+  boolean hasHadChanges() {
+    return lane.output.emitter.save().earlySeq() != terms.frozen().earlySeq();
+  }
+
   boolean counts(Mark.High high) {
     return windows.isOpen(high.read())
         && high.token().seesAllBelow(barrier)
@@ -395,7 +400,11 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   @Override
   public Optional<StoredScan> storedScan() {
-    return windows.all().stream().map(Windows.Window::stored).filter(Objects::nonNull).findFirst();
+    return windows.all().stream()
+        .filter(window -> window.scan() == null)
+        .map(Windows.Window::stored)
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   @Override

@@ -40,7 +40,8 @@ final class LaneLifecycle {
               .ifPresent(copy -> copy.windows.open(low.read(), low.range()));
       case Mark.Scanned scan ->
           Optional.ofNullable(lane.copy()).ifPresent(copy -> copy.windows.scanned(scan));
-      case Mark.Stored stored -> lane.copies().forEach(copy -> copy.windows.stored(stored.scan()));
+      case Mark.Stored stored -> LaneMerger.stored(lane, stored.scan());
+      case Mark.Unchanged unchanged -> LaneMerger.unchanged(lane, unchanged);
       case Mark.Fold fold ->
           lane.copies().forEach(copy -> copy.windows.branch(fold.read(), fold.scan()));
       case Mark.GiveUp giveUp -> lane.copies().forEach(copy -> copy.windows.close(giveUp.read()));

@@ -3,12 +3,14 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.BlobValueException;
+import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Page;
 import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
@@ -16,6 +18,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +105,39 @@ final class LaneMerger {
     }
   }
 
+  static void stored(LaneState lane, StoredScan scan) {
+    LaneCopy copy = lane.copy();
+    if (scan.byPage() && copy != null && copy.windows.isOpen(scan.read())) {
+      freezeAtAnotherFile(lane, scan.file());
+    }
+    lane.copies().forEach(each -> each.windows.stored(scan));
+  }
+
+  /**
+   * With no change since the generation began, all of the scan's snapshots had the same rows. So it
+   * is a chunk with nothing to correct. Otherwise the table starts again, as its other lanes may go
+   * live here.
+   */
+  static void unchanged(LaneState lane, Mark.Unchanged mark) {
+    Mark.High nothing =
+        new Mark.High(
+            mark.placement(),
+            mark.generation(),
+            mark.read(),
+            mark.token(),
+            Chunk.of(Range.ALL),
+            Collections.nCopies(mark.placement().lanes(), Staged.NOTHING),
+            true,
+            true);
+    if (LaneLifecycle.copyOf(lane, mark.generation())
+        .filter(copy -> copy.counts(nothing) && copy.hasHadChanges())
+        .isPresent()) {
+      lane.freeze();
+    } else {
+      high(lane, nothing);
+    }
+  }
+
   /** For the lane's last record at the present position. */
   static RecordFlags ending(LaneState lane) {
     // A late consumer of a compacted topic lacks the rows that later records have replaced.
@@ -159,7 +195,7 @@ final class LaneMerger {
   private static void freezeAtAnotherFile(LaneState lane, long file) {
     LaneCopy copy = lane.copy();
     if (copy != null && copy.capture().byPage() && !copy.acceptFile(file)) {
-      lane.freeze();
+      lane.freeze(file == 0 ? Recopy.PAGES : Recopy.DOUBT);
     }
   }
 

@@ -152,9 +152,14 @@ final class LaneState {
     recopy = (next instanceof Work.Live || next instanceof Work.Retired) ? null : recopy;
   }
 
-  /** Call before the table's next read is called for. The first cause stands until it is live. */
+  /**
+   * Call before the table's next read is called for. Mostly the first cause stands until it is
+   * live.
+   */
   void explain(Recopy why) {
-    if (recopy == null && output.isStarted() && !(work instanceof Work.Retired)) {
+    if ((recopy == null || why.overrides(recopy))
+        && output.isStarted()
+        && !(work instanceof Work.Retired)) {
       recopy = why;
     }
   }
@@ -441,7 +446,8 @@ final class LaneState {
 
   private LaneCopy.Terms terms(LaneCopy.Mode mode, long bytes, long rows) {
     LaneEmitter.Saved emitted = output.emitter.save();
-    LaneProgress.Frozen frozen = new LaneProgress.Frozen(emitted.seq(), emitted.digest());
+    LaneProgress.Frozen frozen =
+        new LaneProgress.Frozen(emitted.seq(), emitted.digest(), emitted.earlySeq());
     return new LaneCopy.Terms(generation, mode, frozen, bytes, rows);
   }
 

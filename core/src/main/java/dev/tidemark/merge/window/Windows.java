@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.mark.Token;
@@ -23,7 +24,7 @@ public final class Windows implements AutoCloseable {
   /**
    * The window needs the changes from {@code fromPos} on. Its low mark is at {@code lowPos}. {@code
    * byKey} is that of the scan that it is a fold of. A scan has {@code stored} until it is
-   * finished.
+   * finished. One by page keeps that for its folds, which name it as {@code pagesOf}.
    */
   public record Window(
       long read,
@@ -32,7 +33,12 @@ public final class Windows implements AutoCloseable {
       long lowPos,
       Mark.@Nullable Scanned scan,
       boolean byKey,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredScan stored) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredScan stored,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long pagesOf) {
+    private @Nullable StoredScan storedByPage() {
+      return stored != null && stored.byPage() ? stored : null;
+    }
+  }
 
   public record Saved(List<Window> open, long doubtfulFrom, WindowArchive.@Nullable Saved archive) {
     public static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE, null);
@@ -88,7 +94,8 @@ public final class Windows implements AutoCloseable {
 
   public void open(long read, Range range) {
     open.putIfAbsent(
-        read, new Window(read, range, Math.min(doubtfulFrom(), pos()), pos(), null, false, null));
+        read,
+        new Window(read, range, Math.min(doubtfulFrom(), pos()), pos(), null, false, null, 0));
   }
 
   /** Nothing is staged under a scan's own window, so from here on it holds no staging back. */
@@ -97,7 +104,14 @@ public final class Windows implements AutoCloseable {
         scan.read(),
         (read, window) ->
             new Window(
-                read, window.range(), window.fromPos(), Long.MAX_VALUE, scan, scan.byKey(), null));
+                read,
+                window.range(),
+                window.fromPos(),
+                Long.MAX_VALUE,
+                scan,
+                scan.byKey(),
+                window.storedByPage(),
+                0));
   }
 
   /** As {@link #scanned}, for a scan that lacks pieces. */
@@ -108,7 +122,7 @@ public final class Windows implements AutoCloseable {
       open.put(
           news.read(),
           new Window(
-              news.read(), window.range(), window.fromPos(), Long.MAX_VALUE, null, false, all));
+              news.read(), window.range(), window.fromPos(), Long.MAX_VALUE, null, false, all, 0));
     }
   }
 
@@ -117,7 +131,16 @@ public final class Windows implements AutoCloseable {
     if (trunk != null) {
       open.computeIfAbsent(
           read,
-          _ -> new Window(read, trunk.range(), trunk.fromPos(), pos(), null, trunk.byKey(), null));
+          _ ->
+              new Window(
+                  read,
+                  trunk.range(),
+                  trunk.fromPos(),
+                  pos(),
+                  null,
+                  trunk.byKey(),
+                  null,
+                  trunk.storedByPage() == null ? 0 : scan));
     }
   }
 
@@ -129,8 +152,12 @@ public final class Windows implements AutoCloseable {
     return requireNonNull(open.get(read)).byKey();
   }
 
+  /** The folds of a scan by page end with it. */
   public void close(long read) {
-    open.remove(read);
+    Window closed = open.remove(read);
+    if (closed != null && closed.storedByPage() != null) {
+      open.values().removeIf(window -> window.pagesOf() == read);
+    }
   }
 
   public Collection<Window> all() {
@@ -176,9 +203,10 @@ public final class Windows implements AutoCloseable {
       Mark.High high, Function<Slice, @Nullable Slice> imageIfInRange, RowMultiset multiset) {
     long step = isByKey(high.read()) ? 1 : 0;
     long[] weight = {1};
+    Function<Slice, Token> tokenOf = tokens(high);
     WindowBuffer.Visitor visitor =
         (hash, txid, count, kept) -> {
-          boolean isUnseen = high.chunk().hasHash(hash) && !high.token().sees(txid);
+          boolean isUnseen = high.chunk().hasHash(hash) && !tokenOf.apply(kept).sees(txid);
           Slice image = isUnseen ? imageIfInRange.apply(kept) : null;
           if (image != null) {
             multiset.add(hash, image, count * weight[0]);
@@ -193,6 +221,16 @@ public final class Windows implements AutoCloseable {
   public void close() {
     backlog.close();
     archive.close();
+  }
+
+  /** Gives the token that a change is judged by. */
+  private Function<Slice, Token> tokens(Mark.High high) {
+    long scan = requireNonNull(open.get(high.read())).pagesOf();
+    if (scan == 0) {
+      return _ -> high.token();
+    }
+    PageTokens pages = new PageTokens(requireNonNull(requireNonNull(open.get(scan)).stored()));
+    return located -> pages.at(ValueAxis.pageOf(located));
   }
 
   private long fromPos(Mark.High high) {

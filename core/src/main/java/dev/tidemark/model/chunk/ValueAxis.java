@@ -51,9 +51,14 @@ public final class ValueAxis {
         : located;
   }
 
+  /** The number that {@link #locate} has given an image of a table that goes by page. */
+  public static long pageOf(Slice located) {
+    return ByteBuffer.wrap(located.array()).getLong(located.end() - Long.BYTES);
+  }
+
   public Point of(Slice image) {
     if (byPage) {
-      return ofPage(ByteBuffer.wrap(image.array()).getLong(image.end() - Long.BYTES));
+      return ofPage(pageOf(image));
     }
     List<Value> values = new ArrayList<>(columns.size());
     for (int index = 0; index < columns.size(); index++) {

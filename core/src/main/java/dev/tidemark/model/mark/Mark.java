@@ -457,6 +457,15 @@ public sealed interface Mark {
       implements ForTable {}
 
   /**
+   * A scan under many snapshots has found just the rows that were emitted before this generation.
+   * That covers a lane, unless it has had a change meanwhile.
+   *
+   * @param token as in the {@link StoredScan}
+   */
+  record Unchanged(Placement placement, long generation, long read, Token token)
+      implements ForTable {}
+
+  /**
    * Opens a window that begins where the open window of {@code scan} does, for a read that takes
    * its rows and token from that scan. Staging is then held back only while such a read lasts.
    */

@@ -6,7 +6,7 @@ import dev.tidemark.model.row.RowHasher;
 
 /**
  * How a scan is divided: into physical pieces for reading, and then into equal stretches of the
- * hash axis for folding. A repair has as many pieces again, of the earlier output.
+ * hash axis for folding. A repair has further pieces, of the earlier output.
  *
  * @param stretches a power of two
  */
@@ -42,7 +42,12 @@ public record ScanLayout(int sourcePieces, boolean repair, int stretches) {
   }
 
   public int pieces() {
-    return repair ? 2 * sourcePieces : sourcePieces;
+    return repair ? sourcePieces + outputPieces(stretches) : sourcePieces;
+  }
+
+  /** Each costs a search of the topic, so none is much smaller than four chunks. */
+  public static int outputPieces(int stretches) {
+    return Math.max(1, stretches / 4);
   }
 
   public static int stretchOf(long hash, int stretches) {

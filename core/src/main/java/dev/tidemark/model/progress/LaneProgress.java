@@ -84,6 +84,18 @@ public record LaneProgress(
     boolean byPage,
     @Nullable Recopy recopy) {
 
+  /**
+   * Whether its repair is over if the table turns out to have its digest. Only a gap casts no doubt
+   * on the topic itself, and a table that is being written to can hardly have it.
+   */
+  public boolean mayMatchItsTable() {
+    return frozen != null
+        && recopy == Recopy.GAP
+        && !retracting()
+        && frozen.earlySeq() == earlySeq
+        && frozen.digest().alterations() == 0;
+  }
+
   /** The relation whose rows it has or owes; zero if that is not known. */
   public long owner() {
     return relation == 0 ? owedRelation : relation;
@@ -367,8 +379,17 @@ public record LaneProgress(
   /** The lane follows this relation in this layout, and these cells say which rows are its own. */
   public record Intake(long relation, int layout, RowHasher.Cells cells) {}
 
-  /** The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}. */
-  public record Frozen(long lastSeq, Digest digest) {}
+  /**
+   * The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}.
+   *
+   * @param earlySeq the lane's as the repair began. It rises with any change to an unrepaired row.
+   */
+  public record Frozen(
+      long lastSeq, Digest digest, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long earlySeq) {
+    public Frozen(long lastSeq, Digest digest) {
+      this(lastSeq, digest, 0);
+    }
+  }
 
   /** {@code state} is the one that the lane has once these records have been delivered. */
   public record Parked(long bytes, TableState state, boolean awaitsStart) {}

@@ -138,7 +138,11 @@ public final class ProgressJson {
 
   private record RollCallReport(long pos, long ts, List<String> absent) {}
 
-  private record FrozenReport(long seq, long rows, String digest) {}
+  private record FrozenReport(
+      long seq,
+      long rows,
+      String digest,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long earlySeq) {}
 
   private record NameReport(String schema, String name) {}
 
@@ -254,7 +258,11 @@ public final class ProgressJson {
           lane.error(),
           frozen == null
               ? null
-              : new FrozenReport(frozen.lastSeq(), frozen.digest().rows(), frozen.digest().hex()),
+              : new FrozenReport(
+                  frozen.lastSeq(),
+                  frozen.digest().rows(),
+                  frozen.digest().hex(),
+                  frozen.earlySeq()),
           lane.relation(),
           lane.layout(),
           lane.generation(),
@@ -348,7 +356,9 @@ public final class ProgressJson {
           frozen == null
               ? null
               : new LaneProgress.Frozen(
-                  frozen.seq(), parseDigest(frozen.rows(), frozen.digest(), alterations)),
+                  frozen.seq(),
+                  parseDigest(frozen.rows(), frozen.digest(), alterations),
+                  frozen.earlySeq()),
           copiedRows,
           copiedBytes,
           estimatedRows,

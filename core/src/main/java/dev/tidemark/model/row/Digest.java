@@ -30,6 +30,15 @@ public record Digest(
     this(rows, high, low, 0);
   }
 
+  /** Of the rows that the cursor has yet to give. */
+  public static Digest of(RowCursor rows) {
+    Digest sum = EMPTY;
+    while (rows.next()) {
+      sum = sum.plus(rows.image(), rows.count());
+    }
+    return sum;
+  }
+
   public Digest plus(Slice image, long count) {
     HashValue128 hash = XXH3.hashBytesTo128Bits(image.array(), image.offset(), image.length());
     return new Digest(

@@ -83,6 +83,10 @@ public final class RowMultiset implements AutoCloseable {
 
   @Override
   public void close() {
+    clear();
+  }
+
+  public void clear() {
     arena = new Arena();
     runs.forEach(Run::close);
     runs.clear();

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param chunkColumns the columns whose values bound chunks. Each has an order; if there are
  *     several, none is nullable. If there are none, the table is read in one scan.
- * @param byPage whether a first copy takes the pages on which rows are stored for its chunk column
+ * @param byPage whether a first copy takes the pages on which rows are stored for its chunk column,
+ *     and a repair judges changes by their pages
  * @param hashes null if the table's start has recorded none, and where no row is hashed
  */
 public record Capture(

@@ -16,6 +16,7 @@ import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.StoredScan;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
@@ -52,6 +53,9 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
   boolean paused;
   boolean repair;
   int earlierLost;
+  Recopy cause;
+  long earlySeq;
+  long recordsReadBack;
   Runnable onReadBack = () -> {};
   long pos = GENERATION;
 
@@ -104,6 +108,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
         regions.forEach(bound -> regionPoints.put(axis.at(bound), bound));
       }
       case Mark.High high -> high(high);
+      case Mark.Unchanged _ -> coverage.add(Chunk.of(Range.ALL));
       default -> {}
     }
     scans.removeIf(scan -> !windows.containsKey(scan.read()));
@@ -143,6 +148,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
     onReadBack.run();
     long seq = firstSeq;
     for (; seq > earlierLost && seq <= Math.min(lastSeq, earlier.size()); seq++) {
+      recordsReadBack++;
       sink.accept(new OutputRow(seq, 0, Op.READ, 1, null, earlier.get((int) seq - 1), 0, 0, null));
     }
     return seq - 1;
@@ -154,33 +160,35 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
         earlier.stream().reduce(Digest.EMPTY, (sum, row) -> sum.plus(row, 1), Digest::plus);
     LaneProgress.Frozen frozen = new LaneProgress.Frozen(earlier.size(), digest);
     return List.of(
-        Fixtures.lane(
-            placement,
-            0,
-            TableState.REPAIRING,
-            1,
-            1,
-            capture.settings(),
-            GENERATION,
-            earlier.size(),
-            0,
-            1,
-            digest,
-            frozen,
-            0,
-            0,
-            0,
-            false,
-            false,
-            null,
-            false,
-            null,
-            null,
-            "",
-            0,
-            0,
-            0,
-            0));
+        Fixtures.because(
+            Fixtures.lane(
+                placement,
+                0,
+                TableState.REPAIRING,
+                1,
+                1,
+                capture.settings(),
+                GENERATION,
+                earlier.size(),
+                earlySeq,
+                1,
+                digest,
+                frozen,
+                0,
+                0,
+                0,
+                false,
+                false,
+                null,
+                false,
+                null,
+                null,
+                "",
+                0,
+                0,
+                0,
+                0),
+            cause));
   }
 
   @Override

@@ -65,7 +65,8 @@ class MessageTest {
     Repair repair =
         new Repair(List.of(new Repair.Records(0, 1, 8, false)), new Digest(1, 2, 3), false, null);
     List<Chunk> chunks = List.of(Chunk.of(new Range(List.of("1"), List.of())));
-    Work.Scan scan = new Work.Scan(LAYOUT, OPENED, List.of("id"), List.of(0), List.of(PIECE), true);
+    Work.Scan scan =
+        new Work.Scan(LAYOUT, OPENED, List.of("id"), List.of(0), List.of(PIECE), true, repair);
     List<Message> messages = new ArrayList<>();
     for (Work work :
         List.of(

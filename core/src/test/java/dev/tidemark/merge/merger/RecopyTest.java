@@ -67,6 +67,18 @@ class RecopyTest {
   }
 
   @Test
+  void aRequestAfterAGapHasTheTopicReadThoughTheTableMayMatch() {
+    shard.goLiveWithARow(TABLE);
+    shard.gapTo(shard.pos + 50);
+    shard.mark(shard.startOf(TABLE));
+    assertThat(shard.lane().mayMatchItsTable()).isTrue();
+
+    shard.mark(new Mark.Resnapshot(TABLE.placement()));
+    assertThat(causeAtStartOf(TABLE)).isEqualTo(Recopy.REQUEST);
+    assertThat(shard.lane().mayMatchItsTable()).isFalse();
+  }
+
+  @Test
   void aFailureThatHasHealedIsACause() {
     shard.goLiveWithARow(TABLE);
     shard.mark(

@@ -12,6 +12,8 @@ import dev.tidemark.output.encoding.LaneReplay;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -21,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class KafkaOutputReader implements OutputReader {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaOutputReader.class);
 
-  /** Skipping this many records costs about as much as one step of a search. */
+  /** How far a step of a search looks for the lane's next record, among those of others. */
   private static final long NEAR_RECORDS = 20_000;
 
   private record LaneId(TableName table, int index) {}
@@ -34,6 +36,7 @@ public final class KafkaOutputReader implements OutputReader {
   private record Bookmark(long seq, long offset, long lastSeqThere) {}
 
   private final KafkaTopicReader topics;
+  private final KafkaTopicReader sparing;
 
   /** Lets a read that goes on where the last one stopped skip what came before. */
   private final Map<LaneId, Bookmark> bookmarks = new ConcurrentHashMap<>();
@@ -44,6 +47,7 @@ public final class KafkaOutputReader implements OutputReader {
   public KafkaOutputReader(KafkaTopicReader topics, Supplier<SharedReads> newShared) {
     this.newShared = newShared;
     this.topics = topics;
+    sparing = topics.sparing();
   }
 
   @Override
@@ -82,23 +86,10 @@ public final class KafkaOutputReader implements OutputReader {
   }
 
   private Pass read(Pass pass) {
-    Placement placement = pass.lane.capture().placement();
-    LaneId id = new LaneId(placement.table(), pass.lane.index());
+    LaneId id = new LaneId(pass.lane.capture().placement().table(), pass.lane.index());
     Bookmark bookmark = bookmarks.remove(id);
-    Bookmark start =
-        bookmark != null && bookmark.seq() <= pass.firstSeq && holds(bookmark, pass)
-            ? bookmark
-            : new Bookmark(1, 0, 0);
-    int lane = pass.lane.index();
-    if (!placement.shared()
-        || !shared
-            .computeIfAbsent(
-                new TopicPartition(placement.topic(), placement.partition(lane)),
-                _ -> newShared.get())
-            .read(placement, lane, start.offset(), pass::visit)) {
-      boolean far = pass.firstSeq - start.seq() > NEAR_RECORDS;
-      topics.read(
-          placement, lane, far ? search(pass, start.offset()) : start.offset(), pass::visit);
+    if (bookmark == null || bookmark.seq() != pass.firstSeq || !goOn(pass, bookmark)) {
+      visit(pass.lane, () -> search(pass), 0, pass::visit);
     }
     if (!pass.replay.flaws().isEmpty()) {
       LOG.warn("the output of {} is damaged: {}", id.table(), pass.replay.flaws().getFirst());
@@ -109,45 +100,59 @@ public final class KafkaOutputReader implements OutputReader {
     return pass;
   }
 
-  /** The topic may have been made again since, or have gone back in time. */
-  private boolean holds(Bookmark bookmark, Pass pass) {
-    boolean[] same = {false};
-    topics.read(
-        pass.lane.capture().placement(),
-        pass.lane.index(),
+  /** Reads nothing and returns false if the topic has been made again, or has gone back in time. */
+  private boolean goOn(Pass pass, Bookmark bookmark) {
+    boolean[] holds = {false};
+    visit(
+        pass.lane,
+        bookmark::offset,
         bookmark.offset(),
         record -> {
-          same[0] =
-              pass.replay.table().equals(record.table())
-                  && record.lastSeq() == bookmark.lastSeqThere();
-          return false;
+          holds[0] =
+              holds[0]
+                  || (pass.replay.table().equals(record.table())
+                      && record.lastSeq() == bookmark.lastSeqThere());
+          return holds[0] && pass.visit(record);
         });
-    return same[0];
+    return holds[0];
   }
 
-  /** An offset at or below the lane's last record before the first that is wanted. */
-  private long search(Pass pass, long fromOffset) {
-    Placement placement = pass.lane.capture().placement();
-    long low = fromOffset;
-    long high = topics.endOffset(placement, pass.lane.index());
-    // Where a record holds many rows, few offsets are far already.
-    long nearOffsets = Math.clamp(high * NEAR_RECORDS / pass.firstSeq, 4, NEAR_RECORDS);
-    while (high - low > nearOffsets) {
-      long middle = (low + high) / 2;
-      boolean[] before = {false};
-      topics.read(
-          placement,
-          pass.lane.index(),
-          middle,
-          record -> {
-            boolean own = pass.replay.table().equals(record.table()) && record.lastSeq() >= 0;
-            before[0] = own && record.lastSeq() < pass.firstSeq;
-            return !own && record.offset() < middle + NEAR_RECORDS;
-          });
-      low = before[0] ? middle : low;
-      high = before[0] ? high : middle;
+  /**
+   * Begins at {@code inKafka}, or at {@code inSorted} if the partition has been sorted by table.
+   */
+  private void visit(
+      Lane lane, LongSupplier inKafka, long inSorted, Predicate<TopicReader.Stored> visitor) {
+    Placement placement = lane.capture().placement();
+    TopicPartition partition =
+        new TopicPartition(placement.topic(), placement.partition(lane.index()));
+    if (!placement.shared()
+        || !shared
+            .computeIfAbsent(partition, _ -> newShared.get())
+            .read(placement, lane.index(), inSorted, visitor)) {
+      sparing.read(placement, lane.index(), inKafka.getAsLong(), visitor);
     }
-    return low;
+  }
+
+  private long search(Pass pass) {
+    if (!SeqSearch.isFar(0, pass.firstSeq)) {
+      return 0;
+    }
+    long end = topics.endOffset(pass.lane.capture().placement(), pass.lane.index());
+    return SeqSearch.offsetBefore(pass.firstSeq, end, offset -> seqAt(pass, offset));
+  }
+
+  private long seqAt(Pass pass, long offset) {
+    long[] seq = {SeqSearch.NONE};
+    sparing.read(
+        pass.lane.capture().placement(),
+        pass.lane.index(),
+        offset,
+        record -> {
+          boolean own = pass.replay.table().equals(record.table()) && record.lastSeq() >= 0;
+          seq[0] = own ? record.lastSeq() : SeqSearch.NONE;
+          return !own && record.offset() < offset + NEAR_RECORDS;
+        });
+    return seq[0];
   }
 
   private static final class Pass {

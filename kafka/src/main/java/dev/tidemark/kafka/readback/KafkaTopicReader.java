@@ -40,6 +40,11 @@ public final class KafkaTopicReader implements TopicReader, SchemasReader {
     this.topics = topics;
   }
 
+  /** See {@link CommittedReads#sparing}. */
+  KafkaTopicReader sparing() {
+    return new KafkaTopicReader(reads.sparing(), topics);
+  }
+
   @Override
   public void read(Placement table, int lane, long fromOffset, Predicate<Stored> visitor) {
     if (topics.exists(table.topic())) {

@@ -5,6 +5,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Dealing;
 import dev.tidemark.model.table.Placement;
@@ -154,7 +155,10 @@ final class MarkChooser {
     }
     RowHashes hashes =
         dealing == null ? table.record().hashesFor(shape, settings) : dealing.hashes(shape);
-    boolean byPage = goesByPage(table.listing(), shape, chunkColumns);
+    // A source that could not tell some pages may not tell the next either.
+    boolean byPage =
+        table.lanes().stream().noneMatch(lane -> lane.recopy() == Recopy.PAGES)
+            && goesByPage(table.listing(), shape, chunkColumns);
     Capture capture =
         new Capture(
             shape, table.placement(), settings, byPage ? List.of() : chunkColumns, hashes, byPage);

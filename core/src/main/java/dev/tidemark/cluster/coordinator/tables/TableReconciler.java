@@ -268,9 +268,14 @@ public final class TableReconciler implements AutoCloseable {
     return pendingTables;
   }
 
-  /** Kafka makes only a few hundred topics a second, and the largest tables take the longest. */
+  /**
+   * Kafka makes only a few hundred topics a second, and the largest tables take the longest.
+   * Repairs begin with the smallest, as a shard scans one table at a time.
+   */
   private static List<PendingTable> inOrder(List<PendingTable> pendingTables) {
-    pendingTables.sort(Comparator.comparingLong(table -> -table.listing().bytes()));
+    pendingTables.sort(
+        Comparator.comparingLong(
+            table -> (PendingTable.written(table.lanes()) ? 1 : -1) * table.listing().bytes()));
     pendingTables.sort(Comparator.comparing(table -> table.need() == RequiredAction.AUDIT));
     return pendingTables;
   }

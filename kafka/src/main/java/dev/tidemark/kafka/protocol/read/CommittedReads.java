@@ -29,18 +29,21 @@ import org.apache.kafka.common.requests.FetchResponse;
  */
 public final class CommittedReads {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
-  private static final int FETCH_BYTES = 2 << 20;
+
   private static final long STOPPED = Long.MAX_VALUE;
 
   private final BrokerClientPool brokerClients;
   private final Topics topics;
   private final boolean skipsDeleted;
+  private final boolean spares;
 
   public CommittedReads(BrokerClientPool brokerClients, Topics topics) {
-    this(brokerClients, topics, false);
+    this(brokerClients, topics, false, false);
   }
 
-  private CommittedReads(BrokerClientPool brokerClients, Topics topics, boolean skipsDeleted) {
+  private CommittedReads(
+      BrokerClientPool brokerClients, Topics topics, boolean skipsDeleted, boolean spares) {
+    this.spares = spares;
     this.brokerClients = brokerClients;
     this.topics = topics;
     this.skipsDeleted = skipsDeleted;
@@ -48,7 +51,12 @@ public final class CommittedReads {
 
   /** Goes on at the oldest record if those ahead are deleted. The visitor must mind the hole. */
   public CommittedReads skippingDeleted() {
-    return new CommittedReads(brokerClients, topics, true);
+    return new CommittedReads(brokerClients, topics, true, spares);
+  }
+
+  /** For visitors that may stop anywhere. It takes more round trips, and fetches little in vain. */
+  public CommittedReads sparing() {
+    return new CommittedReads(brokerClients, topics, skipsDeleted, true);
   }
 
   /**
@@ -128,12 +136,15 @@ public final class CommittedReads {
     long next = fromOffset > extent.end() ? extent.start() : Math.max(fromOffset, extent.start());
     long movedNanos = System.nanoTime();
     boolean stalled = false;
+    FetchSize size = new FetchSize(spares);
     while (next < Math.min(end, extent.end())) {
-      FetchResponseData.PartitionData answer = fetch(partition, next, stalled).orElse(null);
+      FetchResponseData.PartitionData answer =
+          fetch(partition, next, size.next(), stalled).orElse(null);
       if (answer == null) {
         next = startBeyond(partition, next);
         continue;
       }
+      size.took(FetchResponse.recordsOrFail(answer));
       long reached = visit(partition, answer, next, visitor);
       LargeRowLock.release();
       stalled = reached == next;
@@ -149,9 +160,9 @@ public final class CommittedReads {
 
   /** A deposed leader answers with nothing new, so after such an answer others are asked. */
   private Optional<FetchResponseData.PartitionData> fetch(
-      TopicPartition partition, long offset, boolean stalled) {
+      TopicPartition partition, long offset, int maxBytes, boolean stalled) {
     Function<Fetches, Optional<FetchResponseData.PartitionData>> read =
-        fetches -> fetches.settled(partition, offset, FETCH_BYTES);
+        fetches -> fetches.settled(partition, offset, maxBytes);
     Optional<FetchResponseData.PartitionData> answer =
         stalled ? Optional.empty() : brokerClients.fetch(read, () -> {});
     return answer.or(() -> topics.fromLeader(partition, read));

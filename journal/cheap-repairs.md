@@ -1,0 +1,58 @@
+# A repair that costs what was lost
+
+## The problem
+
+After a gap every table was read, had its whole topic read back, and crossed Kafka twice more, even if nobody had written to it.
+With 0.01% of its rows changed, a table's topic was read 11 to 16 times: each piece found its first record by halving, and each probe fetched 2 MiB.
+A keyless table's repair held one snapshot for its whole read.
+
+## Invariants
+
+1. A table that has its lanes' digest has nothing to correct. That is what the subtraction would have found, at the price of reading the topic.
+2. Only a gap takes that short way. `resnapshot` is the cure for a damaged topic, so it always reads the topic, and it overrides a gap as the cause.
+3. A comparison under many snapshots counts only in a lane that has had no change in its generation. The merger checks that, not the planner.
+4. In a repair by page, a change counts unless the token under which its page was read saw it. Pages beyond the extent have the token of the snapshot that measured it.
+
+## Comparing first
+
+A table that is read whole, alone or in a batch, is read before its topic, and once. If it differs, its window stays open while the topic is read.
+
+A table that is scanned first gets a scan that stores only each piece's digest. It resumes as any stored scan does, and needs no key: with no change at all, every snapshot has the same rows.
+A lane knows of a change by its early seq, which `Frozen` has from the repair's start. So the planner sees a change in any lane, and ends the comparison at once.
+If a change comes between the last report and the mark, its lane starts again, since the other lanes go live there.
+
+A large table that was written to only during the gap is therefore read twice. That is the price of this design.
+
+| to spare that second read | verdict |
+|---|---|
+| Store the rows while comparing | Then an untouched table costs Kafka its whole size. |
+| Stop at a row whose `xmin` lies in the gap | A frozen row keeps its `xmin`, so after a wraparound old rows look new. It also misses deletes. |
+| Compare the source's count of writes with that at the last start | Last month's partition was written to since its start, and is the table that must cost nothing. |
+| Subtract sketches of both sides | They must be sized for a difference that nobody knows. |
+| WAL summaries | They would spare the first read instead. Not built. |
+
+## Reading the topic once
+
+Three things were wasteful, and each has its own cure.
+
+- **The search.** `SeqSearch` guesses an offset from the seqs that it has seen, and halves only where that fails. A topic with few markers takes two probes.
+- **The fetch.** A read that may stop anywhere begins with one batch at a time, and grows with what it has read (`FetchSize`). Checking a bookmark is now part of the read that uses it.
+  As a read of its own, it fetched 2 MiB of the shared topic for each small table, which made their repair quadratic.
+- **The cuts.** The lanes' records are laid end to end, and cut into pieces of about four chunks or more. Each piece used to have a part of every lane.
+
+Before a scan opens, each lane's first record is looked for, as a retention takes the oldest first.
+
+## A keyless repair by page
+
+[A first copy by page](copying-by-page.md) emits each range as it goes. A repair cannot, as it must subtract the earlier output by value. So it is a stored scan whose pieces list their reads, each with its first page and its token,
+and the window keeps each change's page. A fold judges every change by `PageTokens`. Only the difference is staged.
+
+The tokens stay with the scan's window, and so in checkpoints. A scan therefore has at most 8,192 reads, which is 750 MB each at 6 TB. A fold's window names the scan's, and has no copy of them.
+
+| where the tokens could be | verdict |
+|---|---|
+| In the runs | A merger reads no runs, so each fold would have to stage all of them again. |
+| Nowhere: apply them to the window as each piece is stored | A successor refills the window from the journal, and would need them again. |
+| One for each piece | At 6 TB a piece is 12 GB, and two minutes of one snapshot. |
+
+A first copy that met an unknown page used to end as a repair, which needed none. That way out must stay, or a source whose look-ups always fail would repair for ever. So the cause `pages` keeps the next start from going by page.
