@@ -50,7 +50,7 @@ public record Bench(
         Map<String, String> settings =
             new HashMap<>(scenario.text("stock").equals("on") ? BrokerSettings.STOCK : Map.of());
         settings.put("num.replica.fetchers", scenario.text("fetchers"));
-        testbed.replicate(scenario.number("brokers"), settings);
+        testbed.replicate(scenario.number("brokers"), settings, scenario.network());
       }
       Config config =
           testbed.configure(data.prefix() + "bench", toml(scenario, server.url(), data));
@@ -109,7 +109,7 @@ public record Bench(
             stopSyncingStaging(config);
           }
         };
-    try (Watch watch = new Watch(config, cluster);
+    try (Watch watch = new Watch(config, cluster, log);
         Measurement measurement =
             new Measurement(
                 scenario,

@@ -9,6 +9,8 @@ import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
 import dev.tidemark.load.Wear;
+import dev.tidemark.testbed.Network;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,9 +48,11 @@ public record Scenario(String name, Map<String, String> settings) {
       "measure=copy tables=0 rows=5000000 layout=keyed shape=order tidewater_tables=0"
           + " tidewater_rows=400000 rate=0 changes=2000000 seconds=15 format=json topics=per-table"
           + " partitions=0 nodes=1 node_cores=0 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=zstd brokers=1"
-          + " stock=off fetchers=1 shards=0 consumers=4 huge=0 command=verify wear=none sizes=even";
+          + " stock=off fetchers=1 shards=0 consumers=4 huge=0 command=verify wear=none sizes=even"
+          + " round_trip_ms=0 slow_broker_ms=0";
 
   private static final String TIDEWATER = "tidewater_tables=4000";
+  private static final String STOCK_BROKERS = "tables=1 rows=20000000 brokers=3 stock=on ";
   private static final Map<String, String> NAMED = new LinkedHashMap<>();
 
   static {
@@ -73,6 +77,9 @@ public record Scenario(String name, Map<String, String> settings) {
     NAMED.put("copy-uuid", "tables=1 wear=uuid");
     NAMED.put("copy-unanalyzed", "tables=1 wear=unanalyzed");
     NAMED.put("copy-uneven", "tables=200 sizes=uneven");
+    NAMED.put("copy-beside-topics", STOCK_BROKERS + "rate=60000 " + TIDEWATER);
+    NAMED.put("copy-distant", STOCK_BROKERS + "round_trip_ms=10");
+    NAMED.put("copy-slow-broker", STOCK_BROKERS + "round_trip_ms=10 slow_broker_ms=40");
     NAMED.put("drain", "measure=drain tables=1 rows=1000000");
     NAMED.put("lag-shared", "measure=lag rate=60000 topics=shared " + TIDEWATER);
     NAMED.put("lag-per-table", "measure=lag rate=60000 " + TIDEWATER);
@@ -143,6 +150,11 @@ public record Scenario(String name, Map<String, String> settings) {
     return choice("wear", Wear.class);
   }
 
+  Network network() {
+    return new Network(
+        Duration.ofMillis(number("round_trip_ms")), Duration.ofMillis(number("slow_broker_ms")));
+  }
+
   String text(String key) {
     return requireNonNull(settings.get(key));
   }
@@ -204,6 +216,9 @@ public record Scenario(String name, Map<String, String> settings) {
     require(text("sizes").matches("even|uneven"), "sizes must be even or uneven");
     require(wear().keepsKeys() || number("rate") == 0, "that wear needs rate=0");
     require(text("stock").matches("on|off"), "stock must be on or off");
+    require(
+        network().equals(Network.LOOPBACK) || number("brokers") > 1,
+        "round_trip_ms and slow_broker_ms need brokers above 1");
     command();
     int big = bigTables("").size();
     int small = tidewaterTables("").size();

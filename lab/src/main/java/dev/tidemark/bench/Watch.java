@@ -14,12 +14,14 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Waits for a pipeline's committed progress to reach a point, looking often and cheaply. */
 final class Watch implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final Duration LOG_EVERY = Duration.ofSeconds(5);
   private static final long POLL_NANOS = 10_000_000;
   private static final int POLLS_PER_HEALTH_CHECK = 50;
 
@@ -27,8 +29,11 @@ final class Watch implements AutoCloseable {
   private final ClusterWatch nodes;
   private final LocalCluster cluster;
   private final ProgressView progress;
+  private final Consumer<String> log;
+  private long loggedNanos = System.nanoTime();
 
-  Watch(Config config, LocalCluster cluster) {
+  Watch(Config config, LocalCluster cluster, Consumer<String> log) {
+    this.log = log;
     this.cluster = cluster;
     pipeline = Pipeline.open(config);
     pipeline.create();
@@ -92,7 +97,31 @@ final class Watch implements AutoCloseable {
 
   /** Fails if a table fails or a node dies meanwhile, as the figures would then mean nothing. */
   void await(String what, BooleanSupplier condition) {
-    poll(what, condition, this::requireHealth);
+    poll(
+        what,
+        condition,
+        () -> {
+          requireHealth();
+          logIfDue();
+        });
+  }
+
+  /** A run that crawls would otherwise look like one that hangs. */
+  private void logIfDue() {
+    if (System.nanoTime() - loggedNanos >= LOG_EVERY.toNanos()) {
+      loggedNanos = System.nanoTime();
+      long rows = lanes().mapToLong(LaneProgress::copiedRows).sum();
+      long nowMillis = System.currentTimeMillis();
+      long lagMillis =
+          progress
+              .reports(shards())
+              .filter(report -> !report.isBlank())
+              .mapToLong(report -> nowMillis - report.commitMicros() / 1000)
+              .max()
+              .orElse(0);
+      log.accept(
+          "%d tables live, %d rows copied, lag %d ms".formatted(liveTables(), rows, lagMillis));
+    }
   }
 
   static void poll(String what, BooleanSupplier condition, Runnable healthCheck) {

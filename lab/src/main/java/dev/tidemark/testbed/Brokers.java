@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Starts brokers for tests and benchmarks. */
@@ -30,13 +31,23 @@ public final class Brokers {
   }
 
   public static List<Broker> startCluster(Path directory, int size, Map<String, String> overrides) {
-    List<InetSocketAddress> clients = Broker.freeAddresses(size);
+    return startCluster(directory, Broker.freeAddresses(size), _ -> overrides);
+  }
+
+  /** {@code overrides} is given each broker's index. */
+  static List<Broker> startCluster(
+      Path directory, List<InetSocketAddress> clients, IntFunction<Map<String, String>> overrides) {
+    int size = clients.size();
     List<InetSocketAddress> controllers = Broker.freeAddresses(size);
     List<Broker> brokers =
         IntStream.range(0, size)
             .mapToObj(index ->
                 new BrokerSettings(
-                    directory.resolve("broker-" + index), clients, controllers, index, overrides))
+                    directory.resolve("broker-" + index),
+                    clients,
+                    controllers,
+                    index,
+                    overrides.apply(index)))
             .map(Broker::new)
             .toList();
     try {

@@ -7,10 +7,12 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** A new folder and the processes that work in it. */
@@ -66,7 +69,26 @@ public final class Testbed implements AutoCloseable {
 
   /** Starts this many brokers, to be used in place of the embedded one. */
   public void replicate(int brokers, Map<String, String> overrides) {
-    replicated.addAll(Brokers.startCluster(directory.resolve("kafka"), brokers, overrides));
+    replicate(brokers, overrides, Network.LOOPBACK);
+  }
+
+  /** The same, with each broker behind a proxy if the network has any delay. */
+  public void replicate(int brokers, Map<String, String> overrides, Network network) {
+    List<InetSocketAddress> addresses = Broker.freeAddresses(brokers);
+    IntFunction<Map<String, String>> settings =
+        index -> {
+          Map<String, String> own = new HashMap<>(overrides);
+          if (!network.equals(Network.LOOPBACK)) {
+            int port = Ports.free();
+            undo(
+                new DelayProxy(
+                        port, addresses.get(index), first -> network.roundTripTo(index, first))
+                    ::close);
+            own.put("advertised.listeners", "CLIENT://127.0.0.1:" + port);
+          }
+          return own;
+        };
+    replicated.addAll(Brokers.startCluster(directory.resolve("kafka"), addresses, settings));
     bootstrap = replicated.getFirst().bootstrap();
   }
 
