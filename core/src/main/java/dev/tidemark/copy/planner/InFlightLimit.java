@@ -1,78 +1,88 @@
 package dev.tidemark.copy.planner;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidemark.copy.task.Task;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * How many chunks of one shard's table may be on their way at once. A high mark takes the same path
- * as a live change, so the time until every lane has committed it is the lag of the table's
- * neighbours. As in delay-based congestion control, the allowance is steered to keep that time a
- * little above what it is with nothing queued. A slow source makes no chunk wait, and so is not
- * held back.
+ * How many chunks of one shard's tables may be on their way at once. A high mark takes the same
+ * path as a live change, so the time until every lane has committed it is the lag of the table's
+ * neighbours. The allowance is steered to keep that wait at an <em>aim</em>: the <em>way</em>,
+ * which is the wait with nothing queued, plus the lag that the copy may add. A slow source makes no
+ * chunk wait, and so is not held back.
+ *
+ * <p>A wait grows at most in proportion to the chunks on their way. So if a chunk was one of n,
+ * then n times the aim over its wait are safe, and that is where the allowance moves within a
+ * round. It goes by that n and not by the present allowance, of which no wait has told yet.
  *
  * <p>A shard's tables share one, since a table that begins behind the others' chunks would take
  * their queue for the length of the way, and add its own to it.
  */
 final class InFlightLimit {
-  /**
-   * Every shard has this much on its way whatever it waits for, and all shards share Kafka. More
-   * would be a queue of seconds in front of a broker that leads several busy tables.
-   */
+  /** Fewer bytes than this are sent by resting between rounds. */
   private static final long LEAST_BYTES = 4 << 20;
 
   /** Tiny chunks cost the brokers by their number. */
   private static final int MOST_OF_FEWEST = 8;
 
-  private static final int AVERAGED = 8;
-
   /**
-   * A shard cannot tell a long way from the other shards' queue. If each added its allowance to
-   * that queue, it would grow without end, so no more than this is put down to the way. The worst
-   * wait is two to three times the usual one, which keeps the default under the promised 5 s.
+   * The other shards' queue slows this one's commits too. If each shard added its allowance to
+   * that, the wait would grow without end, so the aim stops here, unless more than a second may be
+   * added. The worst waits then stay under the promised 5 s.
    */
-  private static final double LONGEST_WAY_MILLIS = 1000;
+  private static final double HIGHEST_AIM_MILLIS = 3400;
 
-  /**
-   * Each fetch of a follower visits all its partitions, and a chunk's way has a dozen fetches. With
-   * 4,000 that takes this long on stock brokers, with hardly a chunk queued. Measuring could not
-   * keep up with it, as the way grows while a first copy's topics are made.
-   */
-  private static final double CROWDED_WAY_MILLIS = 1200;
+  private static final double COUNTED_LAG_MILLIS = 1000;
 
-  private static final double CROWD_PARTITIONS = 4000;
+  private static final double LARGEST_FACTOR = 2;
 
-  /** Short enough to go unnoticed after an outage, which makes every chunk wait. */
-  private static final long LONGEST_STEP_MILLIS = 2000;
+  /** An outage makes a whole round wait, and two rounds must undo what that takes. */
+  private static final double SMALLEST_FACTOR = 0.25;
 
-  /**
-   * While even the fewest chunks wait too long, each rest builds on this much of the last. So none
-   * passes eight steps, and the copy ends however slow Kafka is.
-   */
-  private static final double REST_MEMORY = 0.875;
+  /** The part of the allowed lag that must be unused for the allowance to grow at full speed. */
+  private static final double NEAR_THE_AIM = 0.5;
+
+  /** So the copy ends however slow Kafka is. */
+  private static final double LEAST_BUSY_SHARE = 1.0 / 8;
+
+  private static final long LONGEST_REST_MILLIS = 16_000;
+
+  /** How much of the time that passes is taken off the worst recent wait. */
+  private static final double FORGETTING = 0.25;
+
+  private static final long HISTORY_MILLIS = 60_000;
 
   private final int addedLagMillis;
   private final int fewestOfOneShard;
+
+  /** How much of the allowance has been in use, from each time on. */
+  private final NavigableMap<Long, Double> used = new TreeMap<>();
+
+  private final Way way = new Way();
   private int fewest;
   private double chunks;
   private int ceiling;
-  private long merged;
-  private double recentMillis;
-  private double unqueuedMillis = LONGEST_WAY_MILLIS;
-  private double leastWayMillis;
+  private long nowMillis;
+  private double worstMillis;
+  private long commitMillis;
   private double share = 1;
-  private int used = Integer.MAX_VALUE;
-  private double safeChunks = Double.POSITIVE_INFINITY;
-  private boolean over;
-  private boolean alone;
   private long restMillis;
-  private long lastRestMillis;
 
   InFlightLimit(int addedLagMillis, long chunkBytes) {
     this.addedLagMillis = addedLagMillis;
     fewestOfOneShard = Math.clamp(LEAST_BYTES / chunkBytes, 1, MOST_OF_FEWEST);
     fewest = fewestOfOneShard;
-    // All shards begin at once, before any has seen a wait.
     chunks = fewest;
     ceiling = fewest;
+  }
+
+  /** Call before the waits of a pass are told. */
+  void setTime(long millis) {
+    worstMillis = Math.max(0, worstMillis - FORGETTING * (millis - nowMillis));
+    nowMillis = millis;
   }
 
   /** Sets the part of the allowed lag that it aims for. */
@@ -80,14 +90,9 @@ final class InFlightLimit {
     this.share = share;
   }
 
-  /** Sets how many partitions the pipeline's tables have. */
-  void setPartitions(long partitions) {
-    leastWayMillis = CROWDED_WAY_MILLIS * Math.min(1, Math.sqrt(partitions / CROWD_PARTITIONS));
-  }
-
-  /** Sets whether this is the only shard that copies. */
-  void setAlone(boolean alone) {
-    this.alone = alone;
+  /** Sets how long this shard's commits take once their records are stored. */
+  void setCommitMillis(long millis) {
+    commitMillis = millis;
   }
 
   /**
@@ -95,72 +100,90 @@ final class InFlightLimit {
    * would for a table of its own, since a round takes as long as the slowest of them does.
    */
   void setWidth(int shards) {
+    double busyShare = Math.min(1, chunks / fewest);
     fewest = Math.max(fewestOfOneShard, shards / Task.MOST_WIDENING);
-    chunks = Math.max(chunks, fewest);
+    chunks = busyShare < 1 ? busyShare * fewest : Math.max(chunks, fewest);
     ceiling = Math.max(ceiling, fewest);
   }
 
-  /** Sets how much of the allowance is in use. */
-  void setUsed(int chunks) {
-    used = chunks;
+  /** Sets how many chunks are on their way. The allowance's fraction counts as used. */
+  void setUsed(int onTheirWay) {
+    used.put(nowMillis, Math.min(chunks, onTheirWay + 1.0));
+    used.headMap(nowMillis - HISTORY_MILLIS).clear();
   }
 
   int chunks(int most) {
     ceiling = Math.max(ceiling, most);
-    return Math.min((int) chunks, most);
+    return Math.min(Math.max(fewest, (int) chunks), most);
   }
 
-  /**
-   * How long no task should be issued, for the chunks since the last call. The allowance never
-   * reaches zero, so by itself it cannot answer a Kafka that is slow even with the fewest chunks.
-   */
+  /** How long no task should be issued, for the chunks since the last call. */
   long takeRestMillis() {
-    long taken = restMillis / fewest;
+    long taken = restMillis;
     restMillis = 0;
     return taken;
   }
 
   /**
-   * A chunk was stored this long after its read had finished. Its commit takes about as long again,
-   * as each of its writes waits behind the same batches in the brokers. A shard that copies alone
-   * keeps one leader busy, which at most a third of those writes pass.
+   * A chunk was stored this long after its read had finished. Its commit is still to come, and the
+   * unluckiest change beside it has waited about as long again for the commit before.
    */
   void stored(long waitedMillis) {
-    merged(waitedMillis + (alone ? waitedMillis / 3 : waitedMillis));
+    steer(waitedMillis + 2.0 * commitMillis, nowMillis - waitedMillis);
   }
 
   /** A chunk was committed in every lane this long after its read had finished. */
   void merged(long waitedMillis) {
-    merged++;
-    recentMillis += (waitedMillis - recentMillis) / Math.min(merged, AVERAGED);
-    // A table's first read is often empty, and alone it would pass for a way that takes no time.
-    if (merged >= AVERAGED) {
-      // The fewest chunks make no queue of their own, so the way is measured afresh.
-      unqueuedMillis =
-          Math.min(recentMillis, chunks <= fewest ? LONGEST_WAY_MILLIS : unqueuedMillis);
-    }
-    rest(waitedMillis);
-    // It may fall three times as fast as it rises, so a wait far over the aim ends within a round.
-    double queuedMillis = waitedMillis - Math.max(unqueuedMillis, leastWayMillis);
-    double room = Math.clamp(1 - queuedMillis / (share * addedLagMillis), -3, 1);
-    // What the fewest chunks wait for, such as a takeover's backlog, says nothing of the limit.
-    if (room < 0 && !over && chunks > fewest) {
-      safeChunks = chunks / 2;
-    }
-    over = room < 0;
-    if (room > 0 && (chunks > 2.0 * used || lastRestMillis > 0)) {
-      // Something else holds the copy back, and an allowance that it never used is not known to be
-      // safe.
-      return;
-    }
-    // The allowance can double in a round up to half of what last met the limit, and is then eased.
-    chunks = Math.clamp(chunks + (over || chunks >= safeChunks ? room / 3 : room), fewest, ceiling);
+    steer((double) waitedMillis, nowMillis - waitedMillis);
   }
 
-  private void rest(long waitedMillis) {
-    double excessMillis = waitedMillis - LONGEST_WAY_MILLIS - 1.5 * addedLagMillis;
-    double millis = REST_MEMORY * lastRestMillis + Math.min(excessMillis, LONGEST_STEP_MILLIS);
-    lastRestMillis = chunks <= fewest ? Math.max(0, (long) millis) : 0;
-    restMillis = Math.max(restMillis, (long) millis);
+  private void steer(double waitedMillis, long readMillis) {
+    double among = usedAt(readMillis);
+    way.add(waitedMillis, among, chunks <= fewest);
+    double longestWayMillis = HIGHEST_AIM_MILLIS - Math.min(addedLagMillis, COUNTED_LAG_MILLIS);
+    double aimMillis =
+        Math.min(way.millis(commitMillis), longestWayMillis) + share * addedLagMillis;
+    worstMillis = Math.max(worstMillis, Math.min(waitedMillis, aimMillis));
+    if (waitedMillis <= aimMillis) {
+      grow(waitedMillis, aimMillis, among);
+    } else if (way.waits() > fewest) {
+      // The first round may have waited for a takeover's backlog.
+      shrink(aimMillis / waitedMillis, among);
+    }
+    chunks = Math.clamp(chunks, LEAST_BUSY_SHARE * fewest, ceiling);
+    double restingRounds = Math.max(0, fewest / chunks - 1);
+    restMillis =
+        (long) Math.min(restingRounds * Math.min(waitedMillis, aimMillis), LONGEST_REST_MILLIS);
+  }
+
+  private void grow(double waitedMillis, double aimMillis, double among) {
+    // One short wait may have met a lull.
+    double ratio = aimMillis / Math.clamp(worstMillis, 1, (aimMillis + waitedMillis) / 2);
+    // On a long way that ratio is small, though the chunks may cause none of the wait.
+    double room = (aimMillis - worstMillis) / (share * addedLagMillis);
+    double factor = Math.min(Math.max(ratio, 1 + room), LARGEST_FACTOR);
+    if (room < NEAR_THE_AIM || chunks < fewest) {
+      // Shards that all take the same room at once overshoot it together.
+      factor = Math.sqrt(factor);
+    }
+    chunks = Math.max(chunks, Math.min(step(chunks, factor), factor * among));
+  }
+
+  private void shrink(double ratio, double among) {
+    // A shard that rests hears of the queue seldom, and so must answer more.
+    double factor = chunks <= fewest ? ratio * ratio : ratio;
+    // One long wait, as after an outage, must not begin a long rest.
+    double least = Math.max(Math.max(factor, SMALLEST_FACTOR) * among, Math.min(among, fewest) / 2);
+    chunks = Math.min(chunks, Math.max(step(Math.min(chunks, among), factor), least));
+  }
+
+  /** One chunk's part of multiplying the allowance by the factor in a round. */
+  private double step(double from, double factor) {
+    return from + (factor - 1) * Math.min(1, from / fewest);
+  }
+
+  private double usedAt(long millis) {
+    Map.Entry<Long, Double> then = used.floorEntry(millis);
+    return used.isEmpty() ? chunks : requireNonNullElse(then, used.firstEntry()).getValue();
   }
 }

@@ -1,8 +1,6 @@
 package dev.tidemark.copy.planner;
 
-import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -14,39 +12,26 @@ final class LagShare {
   /** Less would be lost in the noise of the delay, and the shard would never speed up. */
   private static final double LEAST_SHARE = 0.5;
 
+  /** Tables of about one size must differ in their shares before they are far apart. */
+  private static final int STEEPNESS = 4;
+
   private LagShare() {}
 
   /** A table's chunks are paced by the shard of its first lane, so only that lane counts. */
   static double share(ProgressView progress, int shard, int shards) {
     long most =
-        IntStream.range(0, shards)
-            .mapToLong(one -> rowsLeft(progress, one, LagShare::isFirst))
-            .max()
-            .orElse(0);
+        IntStream.range(0, shards).mapToLong(one -> rowsLeft(progress, one)).max().orElse(0);
     return most == 0
         ? 1
-        : Math.clamp((double) rowsLeft(progress, shard, LagShare::isFirst) / most, LEAST_SHARE, 1);
-  }
-
-  static boolean isAlone(ProgressView progress, int shard, int shards) {
-    return IntStream.range(0, shards)
-        .allMatch(one -> one == shard || rowsLeft(progress, one, _ -> true) == 0);
-  }
-
-  /** Those of the tables that have a topic of their own. */
-  static long partitions(ProgressView progress, int shards) {
-    return progress.allLanes(shards).filter(lane -> !lane.placement().shared()).count();
-  }
-
-  private static boolean isFirst(LaneProgress lane) {
-    return lane.lane() == 0;
+        : Math.clamp(
+            Math.pow((double) rowsLeft(progress, shard) / most, STEEPNESS), LEAST_SHARE, 1);
   }
 
   /** Of the shard's lane that has the most. */
-  private static long rowsLeft(ProgressView progress, int shard, Predicate<LaneProgress> counts) {
+  private static long rowsLeft(ProgressView progress, int shard) {
     return progress.shard(shard).stream()
         .flatMap(report -> report.lanes().stream())
-        .filter(counts.and(LaneProgress::beingRead))
+        .filter(lane -> lane.lane() == 0 && lane.beingRead())
         .mapToLong(lane ->
             Math.max(0, lane.estimatedRows() / lane.placement().lanes() - lane.copiedRows()))
         .max()

@@ -9,6 +9,7 @@ import dev.tidemark.copy.task.Task.Urgency;
 import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.shard.Planning;
+import dev.tidemark.merge.shard.SenderLoad;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ public final class Planner implements Planning {
   private Map<TableName, TablePlan> tables = new LinkedHashMap<>();
   private OptionalLong startedMillis = OptionalLong.empty();
   private InFlightLimit pace;
+  private SenderLoad sender = SenderLoad.NONE;
   private long passMillis;
   private long restEndMillis = Long.MIN_VALUE;
   private long nextShareMillis = Long.MIN_VALUE;
@@ -88,10 +90,15 @@ public final class Planner implements Planning {
   }
 
   @Override
+  public void observe(SenderLoad load) {
+    sender = load;
+  }
+
+  @Override
   public void plan(List<CopyView> copies, long pos, long storedPos, long nowMillis) {
     long gapMillis = startedMillis.isPresent() ? nowMillis - passMillis : PASS_MILLIS;
-    boolean quiet =
-        inbox.isEmpty() && (gapMillis < PASS_MILLIS || (copies.isEmpty() && tables.isEmpty()));
+    boolean done = copies.isEmpty() && tables.isEmpty() && mergedSmall.bytes() == 0;
+    boolean quiet = inbox.isEmpty() && (gapMillis < PASS_MILLIS || done);
     if (quiet || gapMillis < Math.min(tables.size() / TABLES_PER_MILLI, LONGEST_GAP_MILLIS)) {
       return;
     }
@@ -102,14 +109,14 @@ public final class Planner implements Planning {
     dispatcher.begin(nowMillis);
     see(Turns.among(copies), pos);
     readInbox(caughtUp);
+    pace.setTime(nowMillis);
+    pace.setCommitMillis(sender.commitMillis());
     tables.values().forEach(table -> table.review(pos, storedPos, unwatchedMillis));
     pace.setWidth(tables.values().stream().mapToInt(TablePlan::width).max().orElse(1));
     mergedSmall.review(storedPos, nowMillis, pace);
     if (!tables.isEmpty() && nowMillis >= nextShareMillis) {
       nextShareMillis = nowMillis + SHARE_MILLIS;
       pace.setShare(LagShare.share(progress, shard, dispatcher.shards()));
-      pace.setPartitions(LagShare.partitions(progress, dispatcher.shards()));
-      pace.setAlone(LagShare.isAlone(progress, shard, dispatcher.shards()));
     }
     Optional<TablePlan> scanner = scanner();
     if (scanner.isPresent()) {
@@ -119,7 +126,7 @@ public final class Planner implements Planning {
           .forEach(TablePlan::giveUpScan);
     }
     restEndMillis = Math.max(restEndMillis, nowMillis + pace.takeRestMillis());
-    if (dispatcher.readerCount() > 0 && nowMillis >= restEndMillis) {
+    if (dispatcher.readerCount() > 0 && nowMillis >= restEndMillis && !sender.isFilling()) {
       issue(scanner);
     }
     dispatcher.end();
@@ -270,9 +277,9 @@ public final class Planner implements Planning {
     return Math.clamp(3L * dispatcher.readerCount(), 4, MAX_TASKS_PER_LANE * lanes);
   }
 
-  /** As many again may be merged here, and wait to be stored or for another lane. */
+  /** Many more may be merged here and wait for their commits, which take the longest. */
   private int limit(TablePlan table) {
-    return table.allowance(2 * unmergedLimit(table));
+    return table.allowance(4 * unmergedLimit(table));
   }
 
   private static long bytesLeft(TablePlan table) {

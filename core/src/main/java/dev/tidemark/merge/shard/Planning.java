@@ -15,6 +15,9 @@ public interface Planning {
    */
   void plan(List<CopyView> copies, long pos, long storedPos, long nowMillis);
 
+  /** Called on the shard's thread before each {@link #plan}. */
+  default void observe(SenderLoad load) {}
+
   /**
    * Called on the shard's thread as it begins a commit. The result is run, on any thread, only if
    * that commit goes through.

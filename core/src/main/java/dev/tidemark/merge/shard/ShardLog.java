@@ -81,6 +81,10 @@ public interface ShardLog extends AutoCloseable {
     return Long.MAX_VALUE;
   }
 
+  default SenderLoad senderLoad() {
+    return SenderLoad.NONE;
+  }
+
   /**
    * Where the shard's partition of schemas began at the takeover, and an offset that it reaches
    * with the output so far.

@@ -238,6 +238,7 @@ public final class ShardRunner implements AutoCloseable {
       List<CopyView> copies = new ArrayList<>(merger.copies());
       copies.removeIf(
           copy -> !parked.isEmpty() && parked.contains(copy.capture().name().toString()));
+      planning.observe(log.senderLoad());
       planning.plan(copies, pos, Math.min(pos, log.storedPos()), nowMillis);
       plannedMillis = nowMillis;
       plannedEmitted = merger.emitted();

@@ -1,147 +1,181 @@
 package dev.tidemark.copy.planner;
 
+import static dev.tidemark.copy.planner.SharedKafka.MOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
-import java.util.List;
-import java.util.stream.Stream;
+import dev.tidemark.copy.planner.SharedKafka.Stretch;
 import org.junit.jupiter.api.Test;
 
 class InFlightLimitTest {
-  private static final int MOST = 128;
   private static final long CHUNK_BYTES = 4 << 20;
+  private static final int DEFAULT_LAG_MILLIS = 1_000;
+  private static final double UNLIMITED = 10_000;
 
   @Test
   void growsToTheCapWhileNothingWaits() {
-    assertThat(settle(new InFlightLimit(300, CHUNK_BYTES), 10_000, 50)).isEqualTo(MOST);
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 50);
+    InFlightLimit pace = kafka.add(limit(300));
+    kafka.run(1);
+    assertThat(pace.chunks(MOST)).isEqualTo(MOST);
   }
 
   @Test
   void keepsUnderHalfASecondOfWorkInFrontOfSlowMergers() {
-    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
-    assertThat(settle(pace, 40, 50)).isBetween(12, 20);
-    assertThat(settle(pace, 10, 50)).isBetween(3, 5);
-    assertThat(settle(pace, 10_000, 50)).isEqualTo(MOST);
+    SharedKafka kafka = new SharedKafka(40, 50);
+    InFlightLimit pace = kafka.add(limit(300));
+    assertThat(kafka.run(60).worstWaitMillis()).isLessThan(500);
+    assertThat(pace.chunks(MOST)).isBetween(12, 20);
+    kafka.set(10, 50);
+    kafka.run(60);
+    assertThat(pace.chunks(MOST)).isBetween(3, 5);
+    kafka.set(UNLIMITED, 50);
+    kafka.run(60);
+    assertThat(pace.chunks(MOST)).isEqualTo(MOST);
   }
 
   @Test
   void aWideTableKeepsAsMuchOnItsWayAsItsShardsWouldAlone() {
-    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
+    SharedKafka kafka = new SharedKafka(0.25, 50);
+    InFlightLimit pace = kafka.add(limit(300));
     pace.setWidth(32);
     assertThat(pace.chunks(MOST)).isEqualTo(8);
-    assertThat(settle(pace, 1, 50)).isEqualTo(8);
+    kafka.run(300);
+    assertThat(pace.chunks(MOST)).isEqualTo(8);
 
     pace.setWidth(1);
-    assertThat(settle(pace, 1, 50)).isOne();
+    kafka.run(300);
+    assertThat(pace.chunks(MOST)).isOne();
   }
 
   @Test
   void neverStopsTheCopy() {
-    assertThat(settle(new InFlightLimit(300, CHUNK_BYTES), 1, 50)).isPositive();
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 60_000);
+    kafka.add(limit(DEFAULT_LAG_MILLIS));
+    kafka.run(600);
+    assertThat(kafka.run(760).chunksPerSecond()).isGreaterThanOrEqualTo(1.0 / 77);
   }
 
   @Test
-  void allowsForALongWayWithNothingQueued() {
-    assertThat(settle(new InFlightLimit(300, CHUNK_BYTES), 10_000, 1_100)).isEqualTo(MOST);
+  void aWayOfTwoSecondsIsFilledByDoubling() {
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 2_000);
+    InFlightLimit pace = kafka.add(limit(DEFAULT_LAG_MILLIS));
+    kafka.run(15);
+    assertThat(pace.chunks(MOST)).isEqualTo(MOST);
   }
 
   @Test
-  void recoversFromLagThatTheCopyDoesNotCause() {
-    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
-    settle(pace, 10_000, 50);
-    assertThat(settle(pace, 10_000, 1_000)).isGreaterThan(MOST / 2);
+  void recoversFromLagThatNoCommitShows() {
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 50);
+    InFlightLimit pace = kafka.add(limit(300));
+    kafka.run(10);
+    kafka.delayJournal(1_000);
+    kafka.run(60);
+    assertThat(pace.chunks(MOST)).isGreaterThan(MOST / 2);
   }
 
   @Test
-  @KnownIssue(
-      "a copy crawls while Kafka takes seconds to answer, even if the copy is not the cause")
+  void aSlowShardOfAWideTableCostsLessThanHalfOfTheAllowance() {
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 500);
+    InFlightLimit pace = kafka.add(limit(DEFAULT_LAG_MILLIS));
+    kafka.run(10);
+    kafka.delayJournal(1_800);
+    for (int second = 0; second < 15; second++) {
+      kafka.run(1);
+      assertThat(pace.chunks(MOST)).isGreaterThan(MOST / 2);
+    }
+    assertThat(pace.chunks(MOST)).isEqualTo(MOST);
+  }
+
+  @Test
   void theLimitRecoversFromThreeSecondsOfLagThatTheCopyDoesNotCause() {
-    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
-    settle(pace, 10_000, 50);
-    assertThat(settle(pace, 10_000, 3_000)).isGreaterThan(MOST / 2);
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 50);
+    InFlightLimit pace = kafka.add(limit(300));
+    kafka.run(10);
+    kafka.set(UNLIMITED, 3_000);
+    kafka.run(600);
+    assertThat(pace.chunks(MOST)).isGreaterThan(MOST / 2);
   }
 
   @Test
-  void theWayGrowsWithThousandsOfNewTopicsButNotWithoutEnd() {
-    InFlightLimit pace = new InFlightLimit(500, CHUNK_BYTES);
-    settle(pace, 10_000, 300);
-    pace.setPartitions(4_000);
-    for (int chunk = 0; chunk < 100; chunk++) {
-      pace.merged(1_600);
+  void aWayThatGrowsWithThousandsOfNewTopicsCostsNoChunk() {
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 300);
+    InFlightLimit pace = kafka.add(limit(500));
+    kafka.run(10);
+    for (int wayMillis = 400; wayMillis <= 2_500; wayMillis += 100) {
+      kafka.set(UNLIMITED, wayMillis);
+      kafka.run(1);
       assertThat(pace.chunks(MOST)).isEqualTo(MOST);
     }
-    pace.setPartitions(50_000);
-    assertThat(settle(pace, 10_000, 2_500)).isOne();
   }
 
   @Test
   void aLargerAllowanceOfLagKeepsMoreInFlight() {
-    assertThat(settle(new InFlightLimit(2_000, CHUNK_BYTES), 40, 50)).isBetween(80, 90);
+    SharedKafka kafka = new SharedKafka(40, 50);
+    InFlightLimit pace = kafka.add(limit(2_000));
+    kafka.run(60);
+    assertThat(pace.chunks(MOST)).isBetween(80, 90);
   }
 
   @Test
   void aShardWithLessLeftKeepsFewerInFlight() {
-    InFlightLimit pace = new InFlightLimit(2_000, CHUNK_BYTES);
+    SharedKafka kafka = new SharedKafka(40, 50);
+    InFlightLimit pace = kafka.add(limit(2_000));
     pace.setShare(0.3);
-    assertThat(settle(pace, 40, 50)).isBetween(24, 34);
+    kafka.run(60);
+    assertThat(pace.chunks(MOST)).isBetween(24, 34);
   }
 
   @Test
-  void doesNotTakeTheQueueThatItStartsBehindForTheLengthOfTheWay() {
-    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
+  void aShardThatStartsBehindAQueueAddsNothingToIt() {
+    InFlightLimit pace = limit(300);
     for (int chunk = 0; chunk < 20; chunk++) {
       assertThat(pace.chunks(MOST)).isOne();
-      pace.merged(3_000);
+      pace.merged(3_500);
     }
   }
 
   @Test
   void doesNotTakeAnEmptyFirstReadForTheLengthOfTheWay() {
-    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
+    SharedKafka kafka = new SharedKafka(10, 600);
+    InFlightLimit pace = kafka.add(limit(DEFAULT_LAG_MILLIS));
     pace.merged(10);
-    assertThat(settle(pace, 10, 600)).isGreaterThanOrEqualTo(12);
+    kafka.run(60);
+    assertThat(pace.chunks(MOST)).isGreaterThanOrEqualTo(12);
   }
 
   @Test
-  void aShardThatCopiesAloneMayKeepItsPartitionBusier() {
-    InFlightLimit among = new InFlightLimit(1_000, CHUNK_BYTES);
-    InFlightLimit alone = new InFlightLimit(1_000, CHUNK_BYTES);
-    alone.setAlone(true);
-    for (int chunk = 0; chunk < 2_000; chunk++) {
-      among.stored(300 + 70L * among.chunks(MOST));
-      alone.stored(300 + 70L * alone.chunks(MOST));
-    }
-    assertThat(among.chunks(MOST)).isBetween(9, 11);
-    assertThat(alone.chunks(MOST)).isBetween(15, 18);
-  }
-
-  @Test
-  void anAllowanceThatIsNotUsedDoesNotGrow() {
-    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
-    pace.setUsed(5);
-    assertThat(settle(pace, 10_000, 50)).isBetween(10, 11);
+  void anAllowanceThatIsNotUsedGrowsByOneRoundAtMost() {
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 50);
+    InFlightLimit pace = kafka.add(limit(300));
+    kafka.limitReads(5);
+    kafka.run(60);
+    assertThat(pace.chunks(MOST)).isBetween(10, 12);
   }
 
   @Test
   void addsNothingToALagThatIsNearThePromise() {
-    assertThat(settle(new InFlightLimit(1_000, CHUNK_BYTES), 10_000, 4_500)).isEqualTo(1);
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 4_500);
+    InFlightLimit pace = kafka.add(limit(DEFAULT_LAG_MILLIS));
+    kafka.run(300);
+    assertThat(pace.chunks(MOST)).isOne();
   }
 
   @Test
   void shardsThatShareASlowBrokerDoNotBuildOnEachOthersQueue() {
-    List<InFlightLimit> shards =
-        Stream.generate(() -> new InFlightLimit(1_000, CHUNK_BYTES)).limit(8).toList();
-    long waitMillis = 0;
-    for (int chunk = 0; chunk < 20_000; chunk++) {
-      waitMillis = 500 + 125L * shards.stream().mapToInt(shard -> shard.chunks(MOST)).sum();
-      shards.get(chunk % shards.size()).merged(waitMillis);
+    SharedKafka kafka = new SharedKafka(8, 500);
+    for (int shard = 0; shard < 8; shard++) {
+      kafka.add(limit(DEFAULT_LAG_MILLIS));
+      assertThat(kafka.run(30).worstWaitMillis()).isLessThan(5_000);
     }
-    assertThat(waitMillis).isBetween(1_500L, 2_500L);
+    Stretch settled = kafka.run(600);
+    assertThat(settled.worstWaitMillis()).isLessThan(4_500);
+    assertThat(settled.chunksPerSecond()).isGreaterThan(7.5);
   }
 
   @Test
   void manyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds() {
-    InFlightLimit each = new InFlightLimit(1_000, CHUNK_BYTES);
+    InFlightLimit each = limit(DEFAULT_LAG_MILLIS);
     long waitMillis = 500;
     for (int chunk = 0; chunk < 20_000; chunk++) {
       each.merged(waitMillis);
@@ -156,103 +190,98 @@ class InFlightLimitTest {
   @Test
   @KnownIssue("lag can pass 5 s as a copy begins beside a slow Kafka")
   void theFirstChunksOfManyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds() {
-    InFlightLimit each = new InFlightLimit(1_000, CHUNK_BYTES);
-    assertThat(500 + 125 * 64 * each.chunks(MOST)).isLessThan(5_000);
+    assertThat(manyShards().run(30).worstWaitMillis()).isLessThan(5_000);
+  }
+
+  @Test
+  void growingIntoAKafkaThatIsFullKeepsTheLagUnderFiveSeconds() {
+    for (int chunksPerSecond = 2; chunksPerSecond <= 30; chunksPerSecond++) {
+      for (int wayMillis = 100; wayMillis <= 2_100; wayMillis += 400) {
+        SharedKafka kafka = new SharedKafka(chunksPerSecond, wayMillis);
+        kafka.add(limit(DEFAULT_LAG_MILLIS));
+        assertThat(kafka.run(60).worstWaitMillis()).isLessThan(5_000);
+        assertThat(kafka.run(60).chunksPerSecond()).isGreaterThan(0.85 * chunksPerSecond);
+      }
+    }
   }
 
   @Test
   void aRestGrowsToALimitAndEndsSoonAfterTheWaits() {
-    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
-    settle(pace, 10_000, 60_000);
-    assertThat(pace.takeRestMillis()).isBetween(15_900L, 16_000L);
-    for (int chunk = 0; chunk < 4; chunk++) {
+    InFlightLimit pace = limit(DEFAULT_LAG_MILLIS);
+    for (int chunk = 0; chunk < 20; chunk++) {
+      pace.merged(60_000);
+    }
+    assertThat(pace.takeRestMillis()).isEqualTo(16_000);
+    assertThat(pace.takeRestMillis()).isZero();
+    pace.setTime(60_000);
+    for (int chunk = 0; chunk < 5; chunk++) {
       pace.merged(100);
-      assertThat(pace.takeRestMillis()).isPositive();
+      assertThat(pace.takeRestMillis()).isBetween(1L, 1_000L);
       assertThat(pace.chunks(MOST)).isOne();
     }
     pace.merged(100);
     assertThat(pace.takeRestMillis()).isZero();
-    assertThat(settle(pace, 10_000, 50)).isEqualTo(MOST);
   }
 
   @Test
-  void anOutageThatHeldManyChunksCostsOnlyAShortRest() {
-    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
-    for (int left = settle(pace, 10_000, 50); left > 0; left--) {
-      pace.merged(60_000);
-    }
-    assertThat(pace.takeRestMillis()).isLessThan(6_000);
+  void aSlowFirstChunkCostsNoRestAndTheSecondAShortOne() {
+    InFlightLimit pace = limit(DEFAULT_LAG_MILLIS);
+    pace.merged(60_000);
+    assertThat(pace.takeRestMillis()).isZero();
+    pace.merged(60_000);
+    assertThat(pace.takeRestMillis()).isBetween(1L, 4_000L);
   }
 
   @Test
-  void leavesHalfOfTheAllowedLagToTheCommitThatFollowsAStoredChunk() {
-    InFlightLimit pace = new InFlightLimit(2_000, CHUNK_BYTES);
+  void theRateIsBackWithinTenSecondsOfAnOutage() {
+    SharedKafka kafka = new SharedKafka(30, 2_000);
+    kafka.add(limit(DEFAULT_LAG_MILLIS));
+    kafka.run(60);
+    kafka.stall(15_000);
+    kafka.run(10);
+    assertThat(kafka.run(5).chunksPerSecond()).isGreaterThan(27);
+  }
+
+  @Test
+  void aStoredChunkLeavesRoomForTheCommitsThatFollow() {
+    InFlightLimit pace = limit(2_000);
+    pace.setCommitMillis(200);
     for (int chunk = 0; chunk < 20_000; chunk++) {
-      pace.stored(50 + 25L * pace.chunks(MOST));
+      pace.stored(600 + 50L * pace.chunks(MOST));
     }
-    assertThat(pace.chunks(MOST)).isBetween(40, 50);
+    assertThat(pace.chunks(MOST)).isBetween(38, 42);
   }
 
   @Test
-  void givesUpALargeAllowanceWithinARound() {
-    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
-    for (int left = settle(pace, 10_000, 50); left > 0; left--) {
+  void givesUpThreeQuartersOfALargeAllowanceWithinARound() {
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 50);
+    InFlightLimit pace = kafka.add(limit(DEFAULT_LAG_MILLIS));
+    kafka.run(10);
+    kafka.stall(5_000);
+    pace.setTime(15_000);
+    for (int chunk = 0; chunk < MOST; chunk++) {
       pace.merged(5_000);
     }
-    assertThat(pace.chunks(MOST)).isEqualTo(1);
-  }
-
-  @Test
-  void theLimitRegainsHalfOfALargeAllowanceByDoubling() {
-    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
-    settle(pace, 10_000, 50);
-    while (pace.chunks(MOST) > 1) {
-      pace.merged(2_400);
-    }
-    for (int chunk = 0; chunk < MOST / 2; chunk++) {
-      pace.merged(50);
-    }
-    assertThat(pace.chunks(MOST)).isBetween(MOST / 2, MOST / 2 + 1);
-  }
-
-  @Test
-  void aSlowFirstChunkDoesNotEndTheDoubling() {
-    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
-    pace.merged(2_400);
-    assertThat(pace.chunks(MOST)).isOne();
-    for (int chunk = 0; chunk < 15; chunk++) {
-      pace.merged(50);
-    }
-    assertThat(pace.chunks(MOST)).isEqualTo(16);
+    assertThat(pace.chunks(MOST)).isEqualTo(MOST / 4);
   }
 
   @Test
   void smallChunksGetTheSameLeastBytes() {
-    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES / 8);
-    assertThat(settle(pace, 10_000, 4_500)).isEqualTo(8);
-    assertThat(pace.takeRestMillis()).isBetween(1_990L, 2_000L);
+    SharedKafka kafka = new SharedKafka(UNLIMITED, 4_500);
+    InFlightLimit pace = kafka.add(new InFlightLimit(DEFAULT_LAG_MILLIS, CHUNK_BYTES / 8));
+    kafka.run(300);
+    assertThat(pace.chunks(MOST)).isEqualTo(8);
   }
 
-  @Test
-  void restsForAsLongAsAChunkWaitedFarTooLong() {
-    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
-    pace.merged(2_400);
-    assertThat(pace.takeRestMillis()).isZero();
-
-    pace.merged(3_300);
-    pace.merged(100);
-    assertThat(pace.takeRestMillis()).isEqualTo(800);
-    assertThat(pace.takeRestMillis()).isZero();
-
-    pace.merged(60_000);
-    assertThat(pace.takeRestMillis()).isEqualTo(2_000);
-  }
-
-  /** Each chunk waits for all the others that are allowed. */
-  private static int settle(InFlightLimit pace, int mergedPerSecond, long unqueuedMillis) {
-    for (int chunk = 0; chunk < 20_000; chunk++) {
-      pace.merged(unqueuedMillis + 1000L * pace.chunks(MOST) / mergedPerSecond);
+  private static SharedKafka manyShards() {
+    SharedKafka kafka = new SharedKafka(8, 500);
+    for (int shard = 0; shard < 64; shard++) {
+      kafka.add(limit(DEFAULT_LAG_MILLIS));
     }
-    return pace.chunks(MOST);
+    return kafka;
+  }
+
+  private static InFlightLimit limit(int addedLagMillis) {
+    return new InFlightLimit(addedLagMillis, CHUNK_BYTES);
   }
 }

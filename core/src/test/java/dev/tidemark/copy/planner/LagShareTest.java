@@ -18,10 +18,10 @@ class LagShareTest {
     LatestProgress progress = new LatestProgress();
     for (int shard = 0; shard < 2; shard++) {
       List<LaneProgress> lanes =
-          List.of(lane("ahead", List.of(0, 1), shard, 40), lane("behind", List.of(1, 0), shard, 0));
+          List.of(lane("ahead", List.of(0, 1), shard, 10), lane("behind", List.of(1, 0), shard, 0));
       progress.add(Fixtures.report(shard, 0, 1, 0, 0, true, lanes));
     }
-    assertThat(LagShare.share(progress, 0, 2)).isEqualTo(0.6);
+    assertThat(LagShare.share(progress, 0, 2)).isBetween(0.65, 0.66);
     assertThat(LagShare.share(progress, 1, 2)).isOne();
   }
 

@@ -30,6 +30,7 @@ final class Commits {
   private final Topics topics;
   private final PendingBatches pendingBatches;
   private final UnaryOperator<ShardProgress> correct;
+  private final CommitTimer timer = new CommitTimer();
   private Map<TopicPartition, Long> trims = Map.of();
   private final List<Runnable> actions = new ArrayList<>();
 
@@ -68,11 +69,13 @@ final class Commits {
               batch -> Checkpoints.writeState(batch, journalId, state))
           .whenStored(offset -> stateOffset = offset);
     }
-    pendingBatches.add(
-        checkpoints,
-        place.length + 64L,
-        true,
-        batch -> Checkpoints.writePlace(batch, journalId, place));
+    pendingBatches
+        .add(
+            checkpoints,
+            place.length + 64L,
+            true,
+            batch -> Checkpoints.writePlace(batch, journalId, place))
+        .whenStored(_ -> timer.stored(System.nanoTime()));
     if (progress != null) {
       report(progress, schemas);
     }
@@ -81,9 +84,15 @@ final class Commits {
     List<Runnable> dueActions = List.copyOf(actions);
     actions.clear();
     pendingBatches.commit(() -> {
+      timer.committed(System.nanoTime());
       dueActions.forEach(Runnable::run);
       trimNow(due);
     });
+  }
+
+  /** As {@link CommitTimer#usualMillis}. */
+  long usualMillis() {
+    return timer.usualMillis();
   }
 
   void afterNext(Runnable action) {

@@ -37,6 +37,7 @@ import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
 import dev.tidemark.merge.shard.JournalLostException;
+import dev.tidemark.merge.shard.SenderLoad;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.merge.window.WindowStore;
 import dev.tidemark.model.progress.LatestProgress;
@@ -405,6 +406,11 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public long storedPos() {
     return output.storedPos();
+  }
+
+  @Override
+  public SenderLoad senderLoad() {
+    return new SenderLoad(commits.usualMillis(), sender.isFilling());
   }
 
   @Override

@@ -8,8 +8,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * A process's limits on memory for records on their way to and from Kafka. They follow the heap.
  */
 public final class MemoryLimits {
-  /** Enough to keep every encoder busy on one table while a commit is under way. */
-  private static final int BATCHES_PER_SENDER = 12;
+  /** Half of this holds two slow commits' worth of a busy shard's output, once compressed. */
+  private static final int BATCHES_PER_SENDER = 24;
+
+  /** What a heap needs for everything else before its senders get more than a sixteenth. */
+  private static final long SMALL_HEAP_BYTES = 512 << 20;
 
   /** Twice a chunk of the default size, as it is held compressed and plain for a moment. */
   private static final long CHUNK_BYTES = 8 << 20;
@@ -24,9 +27,9 @@ public final class MemoryLimits {
   private final AtomicLong heldBytes = new AtomicLong();
   private final Semaphore prefetches;
 
-  MemoryLimits(long heapBytes) {
+  public MemoryLimits(long heapBytes) {
     batchBytes = Math.clamp(heapBytes / 256, 128 << 10, 8 << 20);
-    sharedBytes = heapBytes / 16;
+    sharedBytes = Math.max(heapBytes / 16, (heapBytes - SMALL_HEAP_BYTES) / 8);
     this.heapBytes = heapBytes;
     openChunks = new Allowance(heapBytes / 8, CHUNK_BYTES);
     prefetches = new Semaphore((int) Math.clamp(heapBytes / 12 / CHUNK_BYTES, 1, 32));
@@ -56,8 +59,21 @@ public final class MemoryLimits {
 
   /** A sender that holds little always has room, so it waits only for its own writes. */
   public boolean hasRoom(long senderBytes) {
+    return isBelow(senderBytes, 1);
+  }
+
+  /**
+   * Whether a sender's shard should begin no more reads. The other half of the room is for the
+   * chunks that have been begun, and for the live changes of all the node's shards.
+   */
+  public boolean isFilling(long senderBytes) {
+    return !isBelow(senderBytes, 2);
+  }
+
+  private boolean isBelow(long senderBytes, int divisor) {
     return senderBytes < batchBytes() / 2
-        || (senderBytes < BATCHES_PER_SENDER * batchBytes && heldBytes.get() < sharedBytes);
+        || (senderBytes < BATCHES_PER_SENDER * batchBytes / divisor
+            && heldBytes.get() < sharedBytes / divisor);
   }
 
   public void hold(long bytes) {

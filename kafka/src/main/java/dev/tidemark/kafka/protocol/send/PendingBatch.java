@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.send;
 
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
@@ -91,6 +92,23 @@ public final class PendingBatch {
   void encodeAhead() {
     if (encoding == null && bytes >= ENCODE_AHEAD_BYTES) {
       encoding = CompletableFuture.supplyAsync(this::encode, encoders);
+    }
+  }
+
+  /**
+   * If it is being encoded ahead, its {@link #bytes} fall to the encoded size before {@link #batch}
+   * returns, and the listener is told by how much. A large row may yet be opened again to be
+   * parked, so it counts in full.
+   */
+  void shrinkOnceEncoded(LongConsumer listener) {
+    if (encoding != null && !LargeRowLock.isLarge(bytes)) {
+      encoding =
+          encoding.thenApply(encoded -> {
+            long savedBytes = Math.max(0, bytes - encoded.bytes().capacity());
+            bytes -= savedBytes;
+            listener.accept(savedBytes);
+            return encoded;
+          });
     }
   }
 

@@ -100,6 +100,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     check();
     for (PendingBatch pendingBatch : pendingBatches) {
       hold(pendingBatch.bytes());
+      pendingBatch.shrinkOnceEncoded(this::release);
       jobs.add(new Write(pendingBatch));
     }
     notifyAll();
@@ -143,6 +144,11 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   /** Whether it holds this much, or as much as it may. */
   public synchronized boolean holds(long bytes) {
     return heldBytes >= bytes || !buffers.hasRoom(heldBytes);
+  }
+
+  /** As {@link MemoryLimits#isFilling}. */
+  public synchronized boolean isFilling() {
+    return buffers.isFilling(heldBytes);
   }
 
   /** How long the last turn with a commit took. */
@@ -255,8 +261,11 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   }
 
   private synchronized void release(long bytes) {
-    hold(-bytes);
-    notifyAll();
+    // A failure has released everything, and an encoder may finish after it.
+    if (failure == null) {
+      hold(-bytes);
+      notifyAll();
+    }
   }
 
   private void hold(long bytes) {

@@ -1,0 +1,58 @@
+package dev.tidemark.copy.planner;
+
+/**
+ * Estimates how long a chunk would wait for its commits if its shard had no others on their way.
+ * The shard's own commits show most of that at once. What they do not show, such as a slow journal
+ * or another shard of a wide table, is the wait that sending less does not relieve.
+ */
+final class Way {
+  private static final int AVERAGED = 8;
+
+  /**
+   * The way in units of a commit's last steps, which follow its records. Those are about half of a
+   * commit, and a change waits for the journal and for the commit before its own as well.
+   */
+  private static final int WAY_IN_COMMITS = 5;
+
+  /** Waits vary, so a smaller cut than to this part would not show what it has relieved. */
+  private static final double TELLING_CUT = 0.7;
+
+  private long waits;
+  private double recentMillis;
+  private double recentChunks;
+  private double peakMillis;
+  private double peakChunks;
+  private double unqueuedMillis;
+
+  /**
+   * A chunk has waited this long, as one of so many.
+   *
+   * @param isFewest whether the shard sends too few to make a queue of its own
+   */
+  void add(double waitedMillis, double among, boolean isFewest) {
+    waits++;
+    recentMillis += (waitedMillis - recentMillis) / Math.min(waits, AVERAGED);
+    recentChunks += (among - recentChunks) / Math.min(waits, AVERAGED);
+    unqueuedMillis = isFewest ? recentMillis : Math.min(recentMillis, unqueuedMillis);
+    boolean isCut = recentChunks <= TELLING_CUT * peakChunks;
+    if (isCut) {
+      // Where the line through the waits before and after the cut meets no chunks.
+      double millisPerChunk = Math.max(0, peakMillis - recentMillis) / (peakChunks - recentChunks);
+      unqueuedMillis = Math.max(unqueuedMillis, recentMillis - millisPerChunk * recentChunks);
+    }
+    if (isCut || recentChunks >= peakChunks || recentMillis > peakMillis) {
+      peakMillis = recentMillis;
+      peakChunks = isCut ? recentChunks : Math.max(peakChunks, recentChunks);
+    }
+  }
+
+  /** How many have been added. */
+  long waits() {
+    return waits;
+  }
+
+  /** {@code commitMillis} is how long the shard's commits take once their records are stored. */
+  double millis(long commitMillis) {
+    return Math.max(unqueuedMillis, (double) WAY_IN_COMMITS * commitMillis);
+  }
+}
