@@ -29,7 +29,7 @@ final class ProgressWatch implements AutoCloseable {
    *
    * @param lagMillis the age of the oldest commit that a shard may not have emitted yet
    */
-  record Sample(long liveTables, long rows, long lagMillis) {}
+  record Sample(long startedTables, long liveTables, long rows, long lagMillis) {}
 
   ProgressWatch(Config config) {
     Map<String, Object> properties = new HashMap<>(config.kafka().properties());
@@ -62,6 +62,7 @@ final class ProgressWatch implements AutoCloseable {
     }
     List<ShardProgress> reports =
         IntStream.range(0, shards).boxed().flatMap(shard -> latest.shard(shard).stream()).toList();
+    long startedTables = 0;
     long liveTables = 0;
     long rows = 0;
     long lagMillis = 0;
@@ -74,10 +75,11 @@ final class ProgressWatch implements AutoCloseable {
           throw new IllegalStateException(lane.placement().table() + " failed: " + lane.error());
         }
         rows += lane.digest().rows();
+        startedTables += lane.lane() == 0 && lane.state() != TableState.PENDING ? 1 : 0;
         liveTables += lane.lane() == 0 && isLive(lane) ? 1 : 0;
       }
     }
-    return new Sample(liveTables, rows, lagMillis);
+    return new Sample(startedTables, liveTables, rows, lagMillis);
   }
 
   private boolean isLive(LaneProgress first) {

@@ -55,8 +55,9 @@ final class Timeline {
     tick(
         String.format(
             Locale.ROOT,
-            "%4.0f s: %d live, %.1fM rows, lag %d ms",
+            "%4.0f s: %d started, %d live, %.1fM rows, lag %d ms",
             (System.nanoTime() - nodesNanos) / 1e9,
+            sample.startedTables(),
             sample.liveTables(),
             sample.rows() / 1e6,
             lagMillis));
