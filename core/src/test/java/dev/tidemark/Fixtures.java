@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -198,7 +199,7 @@ public final class Fixtures {
         included,
         acceptedRisks,
         spillDirectory,
-        maxConnections,
+        OptionalInt.of(maxConnections),
         new Gates(lists, included, new GateHistories()),
         (_, _, _) -> Optional.empty(),
         new SourceOptions.Patterns(List.of("*"), List.of()),

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * is closed. So the cluster stays within its limit while connections move.
  */
 final class ConnectionBudget {
-  private final int limit;
   private final Map<String, Integer> wanted = new TreeMap<>();
   private final Map<String, Integer> granted = new TreeMap<>();
 
@@ -27,8 +26,7 @@ final class ConnectionBudget {
 
   private record Cut(int from, long clusterState) {}
 
-  ConnectionBudget(int limit, @Nullable ClusterState inherited) {
-    this.limit = limit;
+  ConnectionBudget(@Nullable ClusterState inherited) {
     if (inherited != null) {
       wanted.putAll(inherited.assignment().readers());
       granted.putAll(wanted);
@@ -86,10 +84,11 @@ final class ConnectionBudget {
   /**
    * Brings the grants as near to the plan as is safe.
    *
+   * @param limit how many all readers may hold
    * @param clusterState the number of the cluster state that will carry the result
    * @param mayGive false while a dead node's connections may be open
    */
-  void grant(List<LiveNode> nodes, long clusterState, boolean mayGive) {
+  void grant(List<LiveNode> nodes, int limit, long clusterState, boolean mayGive) {
     for (String node : List.copyOf(granted.keySet())) {
       int had = granted.getOrDefault(node, 0);
       if (wanted(node) < had) {

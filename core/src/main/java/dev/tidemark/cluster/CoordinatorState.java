@@ -16,6 +16,7 @@ public final class CoordinatorState {
   private volatile @Nullable String error;
   private volatile boolean prepared;
   private volatile boolean settled;
+  private volatile int connectionLimit;
   private volatile int borrowedConnections;
   private volatile int readingCommands;
   private final Map<String, Long> brakes = new ConcurrentHashMap<>();
@@ -27,8 +28,9 @@ public final class CoordinatorState {
   private volatile @Nullable Headroom headroom;
   private volatile @Nullable String failover;
 
-  public CoordinatorState(boolean prepared) {
+  public CoordinatorState(boolean prepared, int connectionLimit) {
     this.prepared = prepared;
+    this.connectionLimit = connectionLimit;
   }
 
   public PendingDisconnects pendingDisconnects() {
@@ -42,6 +44,15 @@ public final class CoordinatorState {
 
   public void settle() {
     settled = true;
+  }
+
+  /** How many connections to the source the whole cluster may hold. */
+  public int connectionLimit() {
+    return connectionLimit;
+  }
+
+  public void setConnectionLimit(int limit) {
+    connectionLimit = limit;
   }
 
   /** How many of the readers' connections others are using. */

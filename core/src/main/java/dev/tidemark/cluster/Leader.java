@@ -4,6 +4,7 @@ import dev.tidemark.cluster.ClusterMessage.Claim;
 import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.cluster.NodeReport.Reach;
+import dev.tidemark.source.Source;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +57,11 @@ final class Leader {
     this.publisher = publisher;
     Assignment old = inherited == null ? null : inherited.assignment();
     balancer = new Balancer(self, quotas.shards(), old, nowMillis);
-    connections = new ConnectionBudget(quotas.readerConnections(), inherited);
-    coordinatorState = new CoordinatorState(inherited != null && inherited.prepared());
+    connections = new ConnectionBudget(inherited);
+    int readers = connections.granted().values().stream().mapToInt(Integer::intValue).sum();
+    coordinatorState =
+        new CoordinatorState(
+            inherited != null && inherited.prepared(), quotas.firstConnectionLimit(readers));
 
     pendingDisconnects = coordinatorState.pendingDisconnects();
     nextClusterStateMillis = nowMillis;
@@ -183,9 +187,10 @@ final class Leader {
     coordinatorState.setReadBytesPerSecond(ReadShares.byServer(nodes));
     List<LiveNode> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
-    int room = Math.max(0, quotas.readerConnections() - coordinatorState.borrowedConnections());
+    int limit = Source.readerConnections(coordinatorState.connectionLimit());
+    int room = Math.max(0, limit - coordinatorState.borrowedConnections());
     connections.plan(workers, room, sourceIsUp, balancer::load);
-    connections.grant(nodes, number, pendingDisconnects.nodes().isEmpty());
+    connections.grant(nodes, limit, number, pendingDisconnects.nodes().isEmpty());
     pendingDisconnects.mayConnect(balancer.relay());
 
     // The commands share the other half.

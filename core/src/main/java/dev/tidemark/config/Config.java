@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -59,6 +60,7 @@ public record Config(
   /**
    * The database.
    *
+   * @param maxConnections for the whole cluster; empty to go by the data and the server
    * @param maxReadBytesPerSecond for the whole cluster; zero for no cap
    * @param maxSlowdownPercent how much longer a copy may make writes take; zero for no limit
    */
@@ -67,7 +69,7 @@ public record Config(
       List<String> replicas,
       TablePatterns include,
       TablePatterns exclude,
-      int maxConnections,
+      OptionalInt maxConnections,
       long maxReadBytesPerSecond,
       int maxSlowdownPercent,
       Set<String> acceptRisks,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -161,7 +162,9 @@ final class ConfigParser {
         replicas.stream().map(replica -> Passwords.insert(password, replica)).toList(),
         patterns(section, "include", List.of("*")),
         patterns(section, "exclude", List.of()),
-        section.integer("max_connections", 16, 7, 10_000),
+        section.keys().contains("max_connections")
+            ? OptionalInt.of(section.integer("max_connections", 0, 7, 10_000))
+            : OptionalInt.empty(),
         section.mebibytes("max_read_mb_s", "0", "0", "1000000"),
         section.integer("max_slowdown_percent", 10, 0, 10_000),
         sorted(section.texts("accept_risks", List.of())),

@@ -45,8 +45,13 @@ public interface Protection {
   }
 
   /** The cluster's connections, as the source counts them. One that keeps no count has room. */
-  default Places places() {
+  default Places places(int limit) {
     return new Places(Integer.MAX_VALUE, 0, 0);
+  }
+
+  /** How many connections the cluster could hold in all, and leave room for the application's. */
+  default int spareConnections() {
+    return Integer.MAX_VALUE;
   }
 
   /**
@@ -64,7 +69,7 @@ public interface Protection {
   void disconnect(String owner);
 
   /**
-   * The room that {@code source.max_connections} leaves.
+   * The room that the {@link ConnectionLimit} leaves.
    *
    * @param free how many more sessions fit just now
    * @param borrowed how many of the readers' places commands or other users have taken

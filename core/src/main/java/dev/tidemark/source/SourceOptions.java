@@ -5,6 +5,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.gate.Gates;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
  * @param replicas the URLs of standbys that are to serve the reads
  * @param pipeline the pipeline's name; several may capture one database
  * @param included whether a table is captured
- * @param maxConnections for the whole cluster
+ * @param maxConnections for the whole cluster; empty if the {@link ConnectionLimit} goes by size
  * @param gates the columns to keep out of a table's shape and images
  * @param blobs is given each blob's pieces before any image that refers to it is handed over
  * @param acceptedRisks names of the unsafe server settings that the user accepts
@@ -28,7 +29,7 @@ public record SourceOptions(
     Predicate<TableName> included,
     Set<String> acceptedRisks,
     Path spillDirectory,
-    int maxConnections,
+    OptionalInt maxConnections,
     Gates gates,
     ExclusionCheck exclusionCheck,
     Patterns patterns,

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.cluster.SimulatedCluster.Peer;
+import dev.tidemark.source.Source;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -18,7 +20,9 @@ import org.junit.jupiter.api.Test;
 
 /** All times are simulated. Each repetition is a seed. */
 class MembershipTest {
-  private static final Quotas QUOTAS = new Quotas(16, 17, 0);
+  private static final int READERS = 11;
+  private static final Quotas QUOTAS =
+      new Quotas(16, OptionalInt.of(READERS + Source.RESERVED_CONNECTIONS), 0);
 
   private static SimulatedCluster settled(long seed, int nodes) {
     SimulatedCluster cluster = new SimulatedCluster(seed, nodes, QUOTAS);
@@ -50,13 +54,38 @@ class MembershipTest {
     SimulatedCluster cluster = settled(repetition, 4);
     Assignment assignment = cluster.assignment();
     assertThat(cluster.clusterState().term()).isEqualTo(1);
-    assertThat(readerCount(assignment)).isEqualTo(QUOTAS.readerConnections());
+    assertThat(readerCount(assignment)).isEqualTo(READERS);
     for (Peer peer : cluster.peers) {
       assertThat(assignment.shardsOf(peer.id)).hasSizeBetween(2, 5);
       assertThat(assignment.readers().get(peer.id)).isBetween(2, 3);
     }
     cluster.run(100_000);
     assertThat(cluster.assignment()).isEqualTo(assignment);
+  }
+
+  @RepeatedTest(20)
+  void readersFollowALimitThatGoesBySizeAndOutlastTheirCoordinator(RepetitionInfo repetition) {
+    Quotas bySize = new Quotas(16, OptionalInt.empty(), 0);
+    SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 4, bySize);
+    cluster.run(10_000);
+    assertThat(readerCount(cluster.assignment())).isEqualTo(10);
+
+    cluster.connectionLimit = 26;
+    cluster.highestLimit = 26;
+    cluster.run(2000);
+    assertThat(readerCount(cluster.assignment())).isEqualTo(20);
+
+    cluster.coordinatorKnowsLimit = false;
+    cluster.peer(cluster.assignment().coordinator()).running = false;
+    cluster.run(10_000);
+    assertThat(readerCount(cluster.assignment())).isEqualTo(20);
+
+    cluster.coordinatorKnowsLimit = true;
+    cluster.connectionLimit = 18;
+    cluster.run(10_000);
+    cluster.highestLimit = 18;
+    cluster.run(2000);
+    assertThat(readerCount(cluster.assignment())).isEqualTo(12);
   }
 
   @RepeatedTest(40)
@@ -70,7 +99,7 @@ class MembershipTest {
     cluster.run(5000);
     assertThat(moved(before, cluster.assignment())).isEqualTo(before.shardsOf(victim.id));
     assertThat(cluster.disconnected).containsOnly(victim.id);
-    assertThat(readerCount(cluster.assignment())).isEqualTo(QUOTAS.readerConnections());
+    assertThat(readerCount(cluster.assignment())).isEqualTo(READERS);
   }
 
   @RepeatedTest(20)
@@ -211,7 +240,7 @@ class MembershipTest {
     roomy.running = false;
     assertThat(cluster.millisUntil(without(roomy))).isLessThan(1500);
     cluster.run(5000);
-    assertThat(readerCount(cluster.assignment())).isEqualTo(QUOTAS.readerConnections());
+    assertThat(readerCount(cluster.assignment())).isEqualTo(READERS);
   }
 
   @Test
@@ -246,7 +275,7 @@ class MembershipTest {
 
   @Test
   void theReadCapGoesToTheNodesThatUseItAndFollowsTheBrake() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, 16, 1000));
+    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, OptionalInt.of(16), 1000));
     cluster.run(6000);
     assertThat(cluster.assignment().readBytesPerSecond()).isEqualTo(100);
     Map<String, Integer> readers = cluster.assignment().readers();
@@ -267,7 +296,7 @@ class MembershipTest {
 
   @Test
   void aServersBrakeIsSharedAmongTheNodesThatReadItAndLeavesOtherServersAlone() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, 16, 0));
+    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, OptionalInt.of(16), 0));
     cluster.run(6000);
     Map<String, Integer> readers = cluster.assignment().readers();
     List<String> nodes = List.copyOf(readers.keySet());
@@ -318,7 +347,7 @@ class MembershipTest {
         .filteredOn(peer -> peer.membership.coordinatorState().isPresent())
         .hasSize(1);
     assertThat(cluster.clusterState().nodes()).isEqualTo(cluster.peers.size());
-    assertThat(readerCount(cluster.assignment())).isEqualTo(QUOTAS.readerConnections());
+    assertThat(readerCount(cluster.assignment())).isEqualTo(READERS);
     assertThat(cluster.peers)
         .allMatch(peer ->
             peer.membership.clusterState().orElseThrow().term() == cluster.clusterState().term());

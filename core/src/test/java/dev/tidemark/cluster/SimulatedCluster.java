@@ -6,6 +6,8 @@ import dev.tidemark.cluster.ClusterMessage.Beat;
 import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.cluster.NodeReport.Reach;
+import dev.tidemark.source.ConnectionLimit;
+import dev.tidemark.source.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +34,12 @@ final class SimulatedCluster {
   boolean beatLogWorks = true;
   boolean sourceWorks = true;
   long nowMillis;
+
+  /** What a coordinator finds the limit to be, and the highest that it has lately been. */
+  int connectionLimit;
+
+  int highestLimit;
+  boolean coordinatorKnowsLimit = true;
 
   private final List<ClusterMessage> beatLog = new ArrayList<>();
   private final Random random;
@@ -124,6 +132,9 @@ final class SimulatedCluster {
         triedMillis = nowMillis;
         answered = connects;
       }
+      if (connects && coordinatorKnowsLimit) {
+        membership.coordinatorState().ifPresent(state -> state.setConnectionLimit(connectionLimit));
+      }
       if (connects) {
         membership
             .coordinatorState()
@@ -160,6 +171,8 @@ final class SimulatedCluster {
 
   SimulatedCluster(long seed, int nodes, Quotas quotas) {
     this.quotas = quotas;
+    connectionLimit = ConnectionLimit.least(quotas.connections());
+    highestLimit = connectionLimit;
     random = new Random(seed);
     for (int node = 0; node < nodes; node++) {
       add();
@@ -186,7 +199,7 @@ final class SimulatedCluster {
       }
       assertThat(sessions)
           .as("readers' connections")
-          .isLessThanOrEqualTo(quotas.readerConnections());
+          .isLessThanOrEqualTo(Source.readerConnections(highestLimit));
     }
   }
 

@@ -34,7 +34,7 @@ class ConfigTest {
   void threeKeysAreEnough() {
     Config config = Config.parse(SMALLEST);
     assertThat(config.shards()).isEqualTo(8);
-    assertThat(config.source().maxConnections()).isEqualTo(16);
+    assertThat(config.source().maxConnections()).isEmpty();
     assertThat(config.copy().chunkBytes()).isEqualTo(4 << 20);
     assertThat(config.copy().alwaysReplicate()).isTrue();
     assertThat(config.node().listen().getHostString()).isEqualTo("127.0.0.1");

@@ -39,6 +39,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -81,7 +82,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
     membership =
         new Membership(
             new NodeIdentity(id, id, 1, null),
-            new Quotas(shards().merged(), Source.RESERVED_CONNECTIONS + 3, 0),
+            new Quotas(shards().merged(), OptionalInt.of(Source.RESERVED_CONNECTIONS + 3), 0),
             message -> network.speak(host, message),
             world.random,
             world.now());

@@ -420,6 +420,10 @@ public final class Pipeline implements Remains, AutoCloseable {
     return own;
   }
 
+  public int brokerCount() {
+    return topics.brokers().size();
+  }
+
   public BrokerCapacity capacity() {
     return new BrokerConfigs(clients, topics).capacity();
   }

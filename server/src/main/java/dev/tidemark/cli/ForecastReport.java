@@ -2,8 +2,10 @@ package dev.tidemark.cli;
 
 import dev.tidemark.control.Forecast;
 import dev.tidemark.control.Forecast.Straggler;
+import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.status.Units;
 import java.util.List;
+import java.util.Locale;
 
 /** Prints {@code check}'s estimate of the first copy, with what would shorten it. */
 record ForecastReport(Terminal terminal, Forecast forecast) {
@@ -33,10 +35,26 @@ record ForecastReport(Terminal terminal, Forecast forecast) {
     printLayout();
     printStragglers();
     forecast.advice().ifPresent(this::printAdvice);
-    if (!forecast.kafka().advice().isEmpty()) {
+    if (forecast.kafka().replicas() > 1) {
+      printLinks(forecast.kafka());
+    }
+  }
+
+  private void printLinks(BrokerCapacity kafka) {
+    line(
+        "links",
+        String.format(
+            Locale.ROOT,
+            "the brokers can replicate %s/s of rows, if their round trip is the %.1f ms from here",
+            Units.bytes((long) forecast.links(kafka).rate()),
+            kafka.roundTrip().toNanos() / 1e6));
+    if (!kafka.advice().isEmpty()) {
       line(
           "brokers",
-          "they would replicate faster with " + String.join(" and ", forecast.kafka().advice()));
+          "that would be %s/s with %s"
+              .formatted(
+                  Units.bytes((long) forecast.links(kafka.advised()).rate()),
+                  String.join(", ", kafka.advice())));
     }
   }
 
@@ -63,8 +81,9 @@ record ForecastReport(Terminal terminal, Forecast forecast) {
     if (!wide.isEmpty()) {
       line(
           "layout",
-          "%s, and several partitions for %s; %s gets %d"
+          "%s, %s, and several partitions for %s; %s gets %d"
               .formatted(
+                  Units.count(forecast.connections(), "connection"),
                   Units.count(forecast.shards(), "shard"),
                   Units.count(wide.size(), "table"),
                   wide.getFirst().name(),

@@ -1,6 +1,7 @@
 package dev.tidemark.control;
 
 import dev.tidemark.bytes.UpgradeNeededException;
+import dev.tidemark.cluster.coordinator.ConnectionSizer;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.config.Spelling;
@@ -248,9 +249,13 @@ public final class Checks {
     }
     List<Session.Listing> tables = listed(config);
     int topics = (int) placed(config, tables).stream().map(Placement::topic).distinct().count();
-    return tables.isEmpty()
-        ? Optional.empty()
-        : Optional.of(Forecast.of(config, tables, topics, kafka));
+    if (tables.isEmpty()) {
+      return Optional.empty();
+    }
+    try (Session session = Sources.open(config).connect(Source.COMMAND)) {
+      int connections = ConnectionSizer.limit(config, session);
+      return Optional.of(Forecast.of(config, tables, connections, topics, kafka));
+    }
   }
 
   /** Notes, and no problems: until consumers have read those records, they are right to stay. */

@@ -16,16 +16,31 @@ import java.util.stream.Stream;
  * A rough estimate of the first copy, from the tables' sizes and the rates in docs/sizing.md. It
  * takes a table's bytes in the source for the bytes of its rows as text, and the source for idle.
  *
+ * @param connections the limit that the cluster would have
  * @param tables the largest first
  */
 public record Forecast(
-    Config config, int shards, List<Table> tables, int topics, BrokerCapacity kafka) {
+    Config config,
+    int connections,
+    int shards,
+    List<Table> tables,
+    int topics,
+    BrokerCapacity kafka) {
   private static final double MB = 1e6;
   private static final double SERVER_RATE = 230 * MB;
   private static final double READER_RATE = 40 * MB;
   private static final double CORE_RATE = 45 * MB;
-  private static final double REPLICATING_BROKER_RATE = 25 * MB;
+  private static final double REPLICATING_BROKER_RATE = 50 * MB;
   private static final double LONE_BROKER_RATE = 250 * MB;
+
+  /** What each follower gets for a byte of rows: the staged chunk, and the output. */
+  private static final double REPLICATED_SHARE = 0.81;
+
+  /** Links carry records for only this part of the time, as commits come between. */
+  private static final double LINK_USE = 0.63;
+
+  /** A shard's staged chunks have one, and its tables about two. */
+  private static final int BUSY_PARTITIONS_PER_SHARD = 3;
 
   /** Of one partition, and so of one shard. Thousands of topics slow each round of replication. */
   private static final double LANE_RATE = 47 * MB;
@@ -62,15 +77,16 @@ public record Forecast(
   /** All that must be raised for the copy to take this long, and the nodes' cores that it needs. */
   public record Advice(List<String> remedies, int cores, double seconds) {}
 
-  static Forecast of(Config config, List<Listing> included, int topics, BrokerCapacity kafka) {
-    int shards = Sizing.shards(config, included);
+  public static Forecast of(
+      Config config, List<Listing> included, int connections, int topics, BrokerCapacity kafka) {
+    int shards = Sizing.shards(config, included, connections, kafka::brokers);
     Sizing sizing = new Sizing(config, shards, included, _ -> Integer.MAX_VALUE);
     List<Table> tables =
         included.stream()
             .sorted(Comparator.comparingLong(Listing::bytes).reversed())
             .map(table -> new Table(table.name(), table.bytes(), sizing.lanes(table)))
             .toList();
-    return new Forecast(config, shards, tables, topics, kafka);
+    return new Forecast(config, connections, shards, tables, topics, kafka);
   }
 
   public long bytes() {
@@ -143,8 +159,9 @@ public record Forecast(
     double cap = source.maxReadBytesPerSecond() / (double) (1 << 20);
     boolean replicated = kafka.replicas() > 1;
     return List.of(
+        links(kafka),
         new Limit(
-            replicated ? "the brokers' replication" : "the broker",
+            replicated ? "the brokers" : "the broker",
             replicated ? Math.max(3, kafka.brokers()) : LONE_BROKER_RATE / REPLICATING_BROKER_RATE,
             REPLICATING_BROKER_RATE,
             count -> count + " brokers"),
@@ -155,7 +172,7 @@ public record Forecast(
             count -> count + " standbys in source.replicas"),
         new Limit(
             "source.max_connections",
-            Source.readerConnections(source.maxConnections()),
+            Source.readerConnections(connections),
             READER_RATE,
             count -> "source.max_connections = " + (count + Source.RESERVED_CONNECTIONS)),
         new Limit(
@@ -164,6 +181,22 @@ public record Forecast(
             1 << 20,
             count -> "source.max_read_mb_s = " + count),
         new Limit("the " + shards + " shards", shards, LANE_RATE, count -> "shards = " + count));
+  }
+
+  /** The links from followers to leaders, on brokers like these. One replica needs none. */
+  public Limit links(BrokerCapacity brokers) {
+    long links = brokers.links(BUSY_PARTITIONS_PER_SHARD * shards);
+    return new Limit(
+        "the brokers' replication links",
+        links > 0 ? (double) links : Double.POSITIVE_INFINITY,
+        brokers.linkBytesPerSecond()
+            * LINK_USE
+            / REPLICATED_SHARE
+            / Math.max(1, brokers.replicas() - 1),
+        count ->
+            brokers.advice().isEmpty()
+                ? count + " replication links (more brokers, num.replica.fetchers and shards)"
+                : "the brokers' settings below");
   }
 
   private double setUpSeconds() {

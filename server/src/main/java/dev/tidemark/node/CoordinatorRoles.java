@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.cluster.coordinator.Brake;
+import dev.tidemark.cluster.coordinator.ConnectionSizer;
 import dev.tidemark.cluster.coordinator.FirstShards;
 import dev.tidemark.cluster.coordinator.Growth;
 import dev.tidemark.cluster.coordinator.Heartbeats;
@@ -45,6 +46,7 @@ final class CoordinatorRoles {
   private final Restarter restarter;
   private final Growth growth;
   private final FirstShards firstShards;
+  private final ConnectionSizer connectionSizer;
   private volatile boolean opened;
 
   CoordinatorRoles(
@@ -58,7 +60,9 @@ final class CoordinatorRoles {
             config,
             pipeline.catalog(),
             MemoryBudgets.shardsThatFit(Runtime.getRuntime().maxMemory()),
+            pipeline::brokerCount,
             growth::want);
+    connectionSizer = new ConnectionSizer(config, coordinatorState);
     this.pipeline = pipeline;
     this.gate = gate;
     this.coordinatorState = coordinatorState;
@@ -137,7 +141,9 @@ final class CoordinatorRoles {
               growth.step(session, nowMillis);
               releases.step(nowMillis);
               firstSight.step(nowMillis);
-              if (firstShards.allow(shards, session, nowMillis)) {
+              connectionSizer.step(session, nowMillis);
+              int connections = coordinatorState.connectionLimit();
+              if (firstShards.allow(shards, connections, session, nowMillis)) {
                 keeper.step(nowMillis, this::awaitWriters);
               }
             } finally {

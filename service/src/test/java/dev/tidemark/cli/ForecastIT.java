@@ -30,15 +30,16 @@ class ForecastIT extends OnGuardedKafka {
     claim("small", 100);
     configureByDefault(ADMIN);
 
-    // 1,074 GB at 75 MB/s for the three brokers.
+    // 1,074 GB at 150 MB/s for the three brokers.
     assertThat(operator.ok("check"))
         .contains(
-            "First copy of 1000.0 GiB in 2 tables: roughly 3 h 58 min",
-            "bound by the brokers' replication",
+            "First copy of 1000.0 GiB in 2 tables: roughly 119 min",
+            "bound by the brokers,",
             "about 1.4 TiB in Kafka as json, counting 3 replicas",
-            "16 shards, and several partitions for 2 tables; public.giant gets",
-            "roughly 119 min with 6 brokers, and 4 cores on the nodes",
-            "replica.socket.receive.buffer.bytes=-1 and num.replica.fetchers=4")
+            "22 connections, 16 shards, and several partitions for 2 tables; public.giant gets",
+            "roughly 59 min with 6 brokers, 2 standbys in source.replicas, and 7 cores on the nodes",
+            "the brokers can replicate",
+            "with replica.socket.receive.buffer.bytes=-1, num.replica.fetchers=4")
         .doesNotContain("public.small", "ends after");
 
     configureByDefault(NODE, "[tables.\"public.giant\"]", "partitions = 1");
@@ -47,8 +48,8 @@ class ForecastIT extends OnGuardedKafka {
     assertThat(operator.ok("check"))
         .contains(
             "2 tables: roughly 5 h 42 min",
-            "public.giant (900.0 GiB) ends after 5 h 42 min; give it partitions = 2",
-            "with 6 brokers, partitions = 3 for public.giant")
+            "public.giant (900.0 GiB) ends after 5 h 42 min; give it partitions = 3",
+            "partitions = 6 for public.giant")
         .doesNotContain("replica.socket");
   }
 
@@ -64,8 +65,7 @@ class ForecastIT extends OnGuardedKafka {
 
     assertThat(operator.ok("check"))
         .contains(
-            "making 300 takes about 12",
-            "with 24 brokers, 3 standbys in source.replicas, source.max_connections = 21, and 14 cores");
+            "making 300 takes about 12", "12 brokers, 3 standbys in source.replicas, and 14 cores");
   }
 
   @Test

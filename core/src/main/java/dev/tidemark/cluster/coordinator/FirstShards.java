@@ -7,6 +7,7 @@ import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.source.Session;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,24 +24,27 @@ public final class FirstShards {
   private final Config config;
   private final Catalog catalog;
   private final int most;
+  private final IntSupplier brokers;
   private final IntConsumer grow;
   private boolean chosen;
   private int wanted;
   private long deadlineMillis;
 
   /** {@code most} is how many a node like this one could hold by itself. */
-  public FirstShards(Config config, Catalog catalog, int most, IntConsumer grow) {
+  public FirstShards(
+      Config config, Catalog catalog, int most, IntSupplier brokers, IntConsumer grow) {
+    this.brokers = brokers;
     this.most = most;
     this.config = config;
     this.catalog = catalog;
     this.grow = grow;
   }
 
-  /** Whether the tables may be placed on so many shards. */
-  public boolean allow(int shards, Session session, long nowMillis) {
+  /** Whether the tables may be placed on so many shards, given the limit on connections. */
+  public boolean allow(int shards, int connections, Session session, long nowMillis) {
     if (!chosen && !config.shardsAreSet() && Sizing.isDue(catalog)) {
       var included = session.list().stream().filter(one -> config.includes(one.name())).toList();
-      wanted = Math.min(most, Sizing.shards(config, included));
+      wanted = Math.min(most, Sizing.shards(config, included, connections, brokers));
       deadlineMillis = nowMillis + PATIENCE_MILLIS;
       grow.accept(wanted);
       if (wanted > shards) {

@@ -66,7 +66,7 @@ public final class Heartbeats {
     if (nowMillis >= nextHeadroomMillis) {
       nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
       session.protection().tidy(startNanos);
-      coordinatorState.setPlaces(session.protection().places());
+      coordinatorState.setPlaces(session.protection().places(coordinatorState.connectionLimit()));
       OptionalLong headroom = session.protection().headroomBytes();
       coordinatorState.setHeadroom(
           headroom.isEmpty()

@@ -56,7 +56,7 @@ public final class SourceGuard implements AutoCloseable {
     }
     coordinatorState.pendingDisconnects().carryOut(session.protection()::disconnect, nowMillis);
     if (!coordinatorState.settled()) {
-      if (session.protection().places().free() < NEEDED_PLACES
+      if (session.protection().places(coordinatorState.connectionLimit()).free() < NEEDED_PLACES
           && nowMillis - firstMillis.getAsLong() < SETTLE_MILLIS) {
         return;
       }

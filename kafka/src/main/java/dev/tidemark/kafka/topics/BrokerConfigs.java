@@ -1,5 +1,7 @@
 package dev.tidemark.kafka.topics;
 
+import static dev.tidemark.kafka.common.BrokerCapacity.ADVISED_FETCHERS;
+import static dev.tidemark.kafka.common.BrokerCapacity.AMPLE_WINDOW_BYTES;
 import static dev.tidemark.kafka.topics.TopicSettings.value;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
@@ -17,10 +20,16 @@ import org.apache.kafka.common.errors.AuthorizationException;
 
 /** The brokers' own settings, and what follows from them. */
 public record BrokerConfigs(Clients clients, Topics topics) {
-  /** A follower gets no more than its receive buffer holds in each round trip to a leader. */
+  /** A follower gets no more in a round trip than its own buffer and its leader's hold. */
   private static final String RECEIVE_BUFFER = "replica.socket.receive.buffer.bytes";
 
-  private static final long AMPLE_BUFFER_BYTES = 1 << 20;
+  private static final String SEND_BUFFER = "socket.send.buffer.bytes";
+
+  /** The same for what a node sends to a leader. */
+  private static final String PRODUCE_BUFFER = "socket.receive.buffer.bytes";
+
+  private static final long STOCK_RECEIVE_BUFFER_BYTES = 64 << 10;
+  private static final long STOCK_SEND_BUFFER_BYTES = 100 << 10;
   private static final String FETCHERS = "num.replica.fetchers";
   private static final String SAVE_INTERVAL = "log.flush.start.offset.checkpoint.interval.ms";
 
@@ -34,18 +43,31 @@ public record BrokerConfigs(Clients clients, Topics topics) {
 
   /** What they have to carry a copy with. Advises nothing on a setting that it may not read. */
   public BrokerCapacity capacity() {
+    Config broker = ofAny().orElse(new Config(List.of()));
     List<String> advice = new ArrayList<>();
     if (topics.replicas() > 1) {
-      Config broker = ofAny().orElse(new Config(List.of()));
-      long bufferBytes = number(broker, RECEIVE_BUFFER, -1);
-      if (bufferBytes >= 0 && bufferBytes < AMPLE_BUFFER_BYTES) {
-        advice.add(RECEIVE_BUFFER + "=-1");
-      }
+      Stream.of(RECEIVE_BUFFER, SEND_BUFFER, PRODUCE_BUFFER)
+          .filter(name -> windowBytes(broker, name, -1) < AMPLE_WINDOW_BYTES)
+          .forEach(name -> advice.add(name + "=-1"));
       if (value(broker, FETCHERS).equals("1")) {
-        advice.add(FETCHERS + "=4");
+        advice.add(FETCHERS + "=" + ADVISED_FETCHERS);
       }
     }
-    return new BrokerCapacity(topics.brokers().size(), topics.replicas(), List.copyOf(advice));
+    return new BrokerCapacity(
+        topics.brokers().size(),
+        topics.replicas(),
+        (int) number(broker, FETCHERS, 1),
+        Math.min(
+            windowBytes(broker, RECEIVE_BUFFER, STOCK_RECEIVE_BUFFER_BYTES),
+            windowBytes(broker, SEND_BUFFER, STOCK_SEND_BUFFER_BYTES)),
+        RoundTrip.to(topics.brokers()),
+        List.copyOf(advice));
+  }
+
+  /** Linux gives a socket twice the buffer that it asks for. */
+  private static long windowBytes(Config broker, String name, long otherwise) {
+    long bufferBytes = number(broker, name, otherwise);
+    return bufferBytes <= 0 ? AMPLE_WINDOW_BYTES : Math.min(2 * bufferBytes, AMPLE_WINDOW_BYTES);
   }
 
   /**

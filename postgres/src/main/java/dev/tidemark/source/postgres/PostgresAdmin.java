@@ -134,7 +134,7 @@ record PostgresAdmin(
   @Override
   public boolean hasNodes() {
     try (Database database = openToDestroy()) {
-      return new Backends(database, names(), options.maxConnections()).hasNodes();
+      return new Backends(database, names()).hasNodes();
     }
   }
 

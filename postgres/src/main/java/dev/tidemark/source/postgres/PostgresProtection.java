@@ -9,6 +9,7 @@ import dev.tidemark.source.postgres.connection.LoadSampler;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
+import dev.tidemark.source.postgres.setup.RoleLimit;
 import dev.tidemark.source.postgres.setup.SingleUpkeep;
 import dev.tidemark.source.postgres.standby.StandbyReads;
 import java.util.Optional;
@@ -23,6 +24,7 @@ final class PostgresProtection implements Protection {
   private final FailoverMonitor failover;
   private final LoadSampler load;
   private final Backends backends;
+  private final RoleLimit roleLimit;
   private final SingleUpkeep singles;
 
   PostgresProtection(
@@ -31,14 +33,15 @@ final class PostgresProtection implements Protection {
       Watchdog watchdog,
       StandbyReads standbyReads,
       FailoverMonitor failover,
-      int maxConnections) {
+      RoleLimit roleLimit) {
+    this.roleLimit = roleLimit;
     this.database = database;
     this.names = names;
     this.watchdog = watchdog;
     this.standbyReads = standbyReads;
     this.failover = failover;
     load = new LoadSampler(database, names);
-    backends = new Backends(database, names, maxConnections);
+    backends = new Backends(database, names);
     singles = new SingleUpkeep(database, names);
   }
 
@@ -98,8 +101,13 @@ final class PostgresProtection implements Protection {
   }
 
   @Override
-  public Places places() {
-    return backends.places();
+  public Places places(int limit) {
+    return backends.places(limit);
+  }
+
+  @Override
+  public int spareConnections() {
+    return roleLimit.spareConnections();
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.tidemark.source.postgres;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Token;
-import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -19,8 +18,7 @@ import dev.tidemark.source.postgres.catalog.ColumnLookup;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
 import dev.tidemark.source.postgres.catalog.IllegibleNames;
-import dev.tidemark.source.postgres.catalog.Inventory;
-import dev.tidemark.source.postgres.catalog.PartitionTrees;
+import dev.tidemark.source.postgres.catalog.TableList;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
@@ -32,9 +30,9 @@ import dev.tidemark.source.postgres.read.WholeTables;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.Publication;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
+import dev.tidemark.source.postgres.setup.RoleLimit;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.standby.StandbyReads;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -79,7 +77,12 @@ final class PostgresSession implements Session {
     names = installation.names();
     protection =
         new PostgresProtection(
-            database, names, watchdog, standbyReads, failover, options.maxConnections());
+            database,
+            names,
+            watchdog,
+            standbyReads,
+            failover,
+            new RoleLimit(database, names, options, installation.role()));
 
     markWriter = new MarkWriter(database, names, options.markKey());
     identity = database.identity();
@@ -104,56 +107,9 @@ final class PostgresSession implements Session {
     installation.ensure(database);
   }
 
-  /** Uses statistics only: asking for a table's real size would wait behind DDL. */
   @Override
   public List<Listing> list() {
-    return IllegibleNames.without(database, this::listLegible);
-  }
-
-  private List<Listing> listLegible() {
-    String sql =
-        """
-        SELECT n.nspname, c.relname, c.oid,
-          c.relpages::bigint + coalesce((SELECT relpages FROM pg_class WHERE oid = c.reltoastrelid), 0),
-          c.reltuples::bigint, pg_stat_get_live_tuples(c.oid),
-          pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid)
-            + pg_stat_get_tuples_deleted(c.oid), c.relhassubclass,
-          c.relpages, %s
-        %s AND c.relkind IN ('r', 'p')
-        """
-            .formatted(PartitionTrees.COLUMNS, Inventory.LEGIBLE_TABLES);
-    PartitionTrees trees = new PartitionTrees();
-    List<Listing> tables =
-        database.query(
-            sql,
-            row -> {
-              long measuredBytes = row.getLong(4) * 8192;
-              long measuredRows = row.getLong(5);
-              // Only values out of line make a row larger than a page. Without this floor, a
-              // bloated
-              // table would pass for one of a few huge rows.
-              long pages = row.getLong(9);
-              long rows = Math.max(pages, Math.max(measuredRows, row.getLong(6)));
-              long rowBytes =
-                  measuredRows > 0 ? measuredBytes / Math.max(pages, measuredRows) : 100;
-              TableName name = new TableName(row.getString(1), row.getString(2));
-              long bytes = Math.max(measuredBytes, rows * rowBytes);
-              trees.add(row.getLong(3), name, row);
-              return new Listing(
-                  name,
-                  row.getLong(3),
-                  bytes,
-                  rows,
-                  row.getLong(7),
-                  row.getBoolean(8),
-                  List.of(),
-                  Attachment.NONE);
-            });
-    return tables.stream()
-        .filter(trees::isLeaf)
-        .map(trees::attach)
-        .sorted(Comparator.comparing(Listing::name))
-        .toList();
+    return TableList.of(database);
   }
 
   @Override

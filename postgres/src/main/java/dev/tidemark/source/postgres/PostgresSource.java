@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.source.ConnectionLimit;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Primary;
 import dev.tidemark.source.Session;
@@ -42,7 +43,7 @@ public final class PostgresSource implements Source {
     url = new PostgresUrl(options.url());
     names = Names.of(options.pipeline());
     installation = new Installation(names, url.user(), options.patterns());
-    connector = new Connector(url, names, options.maxConnections());
+    connector = new Connector(url, names, ConnectionLimit.least(options.maxConnections()));
     standbys = new Standbys(options);
     admin = new PostgresAdmin(connector, installation, standbys, options);
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -43,7 +44,7 @@ final class StandbyRate {
                 _ -> true,
                 Set.of(),
                 Path.of("."),
-                100,
+                OptionalInt.of(100),
                 Fixtures.noGates(),
                 (_, _, _) -> Optional.empty(),
                 new SourceOptions.Patterns(List.of("*"), List.of()),

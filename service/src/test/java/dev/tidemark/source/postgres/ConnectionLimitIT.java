@@ -8,11 +8,13 @@ import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.TcpProxy;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,7 +38,7 @@ class ConnectionLimitIT {
 
   @BeforeEach
   void createRole() {
-    database.maxConnections = LIMIT;
+    database.maxConnections = OptionalInt.of(LIMIT);
     database.execute("CREATE ROLE " + role + " LOGIN");
     source =
         database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
@@ -135,16 +137,16 @@ class ConnectionLimitIT {
     frozen.getFirst().protection().expireWhenIdle();
 
     Session next = database.closeLater(source.connect(Source.COMMAND));
-    assertThat(next.protection().places().free()).isZero();
+    assertThat(next.protection().places(LIMIT).free()).isZero();
     next.protection().disconnect("frozen");
     TestDatabase.await(
-        () -> next.protection().places().equals(new Protection.Places(LIMIT - 2, 1, 1)));
+        () -> next.protection().places(LIMIT).equals(new Protection.Places(LIMIT - 2, 1, 1)));
   }
 
   @Test
   void readersMakeWayForOtherUsersOfTheRoleAndForALowerLimit() {
     database.execute(source.admin().setUpScript());
-    database.maxConnections = LIMIT + 3;
+    database.maxConnections = OptionalInt.of(LIMIT + 3);
     Source raised =
         database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
     Source neighbour =
@@ -153,8 +155,44 @@ class ConnectionLimitIT {
         .contains("may open only 6", "CONNECTION LIMIT 9", "fatal=false");
     database.closeLater(neighbour.connect("node"));
 
-    assertThat(database.closeLater(raised.connect("node")).protection().places().borrowed())
+    assertThat(
+            database.closeLater(raised.connect("node")).protection().places(LIMIT + 3).borrowed())
         .isEqualTo(4);
+  }
+
+  @Test
+  void anUnsetLimitFollowsTheDataAndTheServersRoom() {
+    database.maxConnections = OptionalInt.empty();
+    Source bySize =
+        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+    database.execute("CREATE TABLE giant (id int PRIMARY KEY) WITH (autovacuum_enabled = off)");
+    database.execute(bySize.admin().setUpScript());
+    String limit = "SELECT rolconnlimit FROM pg_roles WHERE rolname = '" + role + "'";
+    assertThat(database.query(limit)).isEqualTo("15");
+
+    database.execute("UPDATE pg_class SET relpages = 100000000 WHERE relname = 'giant'");
+    assertThat(spareConnections(bySize)).isEqualTo(16);
+    // The server's eight workers stand for eight cores, which sixteen readers fill.
+    assertThat(bySize.admin().check())
+        .filteredOn(problem -> problem.remedy().endsWith("CONNECTION LIMIT 21"))
+        .singleElement()
+        .matches(SourceAdmin.Problem::tolerated);
+    database.execute(bySize.admin().setUpScript());
+    assertThat(database.query(limit)).isEqualTo("21");
+    assertThat(spareConnections(bySize)).isEqualTo(22);
+
+    database.execute("ALTER DATABASE " + database.name + " CONNECTION LIMIT 40");
+    assertThat(spareConnections(bySize)).isBetween(18, 20);
+    assertThat(bySize.admin().check().toString()).doesNotContain("CONNECTION LIMIT");
+
+    database.execute("GRANT INSERT ON giant TO " + role);
+    assertThat(spareConnections(bySize)).as("for a role that others use").isZero();
+  }
+
+  private static int spareConnections(Source source) {
+    try (Session session = source.connect("node")) {
+      return session.protection().spareConnections();
+    }
   }
 
   /** The nodes' roles hold all their places, and then two things need the spare one at once. */

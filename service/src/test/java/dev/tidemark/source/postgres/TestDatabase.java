@@ -34,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -47,7 +48,7 @@ final class TestDatabase implements AutoCloseable {
   private final TestGates gates = new TestGates();
   final List<String> acceptedRisks = new ArrayList<>();
   final List<String> replicas = new ArrayList<>();
-  int maxConnections = 16;
+  OptionalInt maxConnections = OptionalInt.empty();
   SourceOptions.Patterns patterns = new SourceOptions.Patterns(List.of("*"), List.of());
   MarkKey markKey = MarkKey.OF_THIS_PROCESS;
   private final Deque<AutoCloseable> open = new ArrayDeque<>();

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -24,6 +25,8 @@ public final class Sizing {
   private static final int LEAST_SHARDS = 8;
   public static final int MOST_SHARDS = 128;
   private static final long BYTES_PER_SHARD = 8_000_000_000L;
+  private static final int SHARDS_OF_ANY_KAFKA = 16;
+  private static final int SHARDS_PER_BROKER = 4;
   private static final int BUSY_PARTITIONS_PER_SHARD = 2;
   private static final long LEAST_PARTITION_BYTES = 128_000_000;
 
@@ -87,14 +90,20 @@ public final class Sizing {
 
   /**
    * Those of a new pipeline with these tables. Each costs commits for good, and speeds the copy up
-   * only if there is a reader to feed it.
+   * only if there is a reader to feed it and a broker to take its records.
+   *
+   * @param connections the cluster's limit
    */
-  public static int shards(Config config, Collection<Listing> included) {
-    return config.shardsAreSet()
-        ? config.shards()
-        : Math.min(
-            shardsFor(bytes(included)),
-            rounded(Source.readerConnections(config.source().maxConnections())));
+  public static int shards(
+      Config config, Collection<Listing> included, int connections, IntSupplier brokers) {
+    if (config.shardsAreSet()) {
+      return config.shards();
+    }
+    int fed = Math.min(shardsFor(bytes(included)), rounded(Source.readerConnections(connections)));
+    return fed <= SHARDS_OF_ANY_KAFKA
+        ? fed
+        : Math.clamp(
+            rounded((long) SHARDS_PER_BROKER * brokers.getAsInt()), SHARDS_OF_ANY_KAFKA, fed);
   }
 
   private static int shardsFor(long bytes) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.ConnectionLimit;
 import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SizingTest {
   private static final long MB = 1_000_000;
   private static final long GB = 1000 * MB;
+  private static final int AMPLE = 1000;
   private static final String WIDE = "source.max_connections = 200";
   private static final TableName ROOT = new TableName("public", "root");
 
@@ -24,9 +26,35 @@ class SizingTest {
   void shardsFollowTheDatabaseUnlessTheyAreSet(long gigabytes, int shards) {
     List<Listing> tables = List.of(table("t", gigabytes * GB));
 
-    assertThat(Sizing.shards(config(WIDE), tables)).isEqualTo(shards);
-    assertThat(Sizing.shards(config(""), tables)).isEqualTo(Math.min(16, shards));
-    assertThat(Sizing.shards(config("shards = 3"), tables)).isEqualTo(3);
+    assertThat(shards(config(""), tables, AMPLE, AMPLE)).isEqualTo(shards);
+    assertThat(shards(config("shards = 3"), tables, AMPLE, AMPLE)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22, 1000, 16", "46, 1000, 64", "1000, 1, 16", "1000, 6, 32", "1000, 12, 64"})
+  void thereAreNoMoreShardsThanTheSourceCanFeedAndTheBrokersCanTake(
+      int spareConnections, int brokers, int shards) {
+    List<Listing> tables = List.of(table("t", 30_000 * GB));
+
+    assertThat(shards(config(""), tables, spareConnections, brokers)).isEqualTo(shards);
+    assertThat(shards(config("source.max_connections = 16"), tables, AMPLE, brokers)).isEqualTo(16);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1000, 16",
+    "64, 1000, 16",
+    "65, 1000, 26",
+    "400, 1000, 86",
+    "30000, 1000, 166",
+    "400, 40, 40",
+    "400, 3, 16"
+  })
+  void connectionsFollowTheDataAsFarAsTheServerHasRoom(long gigabytes, int spare, int limit) {
+    List<Listing> tables = List.of(table("t", gigabytes * GB));
+
+    assertThat(connections(config(""), tables, spare)).isEqualTo(limit);
+    assertThat(connections(config(WIDE), tables, spare)).isEqualTo(200);
   }
 
   @Test
@@ -83,8 +111,16 @@ class SizingTest {
 
   private static List<Integer> lanes(String settings, List<Listing> tables) {
     Config config = config(settings);
-    Sizing sizing = new Sizing(config, Sizing.shards(config, tables), tables, _ -> 1000);
+    Sizing sizing = new Sizing(config, shards(config, tables, AMPLE, AMPLE), tables, _ -> 1000);
     return tables.stream().map(sizing::lanes).toList();
+  }
+
+  private static int shards(Config config, List<Listing> tables, int spare, int brokers) {
+    return Sizing.shards(config, tables, connections(config, tables, spare), () -> brokers);
+  }
+
+  private static int connections(Config config, List<Listing> tables, int spare) {
+    return ConnectionLimit.of(config.source().maxConnections(), () -> tables).within(() -> spare);
   }
 
   private static Listing table(String name, long bytes, TableName... parents) {

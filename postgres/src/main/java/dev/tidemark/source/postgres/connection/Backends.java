@@ -9,7 +9,7 @@ import java.time.Duration;
 /**
  * The pipeline's connections as the server has them, which may be after their clients have gone.
  */
-public record Backends(Database database, Names names, int maxConnections) {
+public record Backends(Database database, Names names) {
   /**
    * Other users can choose any {@code application_name}, so the role must match too. This reads no
    * catalog, so it takes no lock.
@@ -27,7 +27,7 @@ public record Backends(Database database, Names names, int maxConnections) {
   }
 
   /** A command that is over in a moment is not worth a reader's place. */
-  public Protection.Places places() {
+  public Protection.Places places(int maxConnections) {
     String sql =
         """
         SELECT count(*) FILTER (WHERE ours), count(*) FILTER (WHERE NOT ours),
@@ -50,8 +50,32 @@ public record Backends(Database database, Names names, int maxConnections) {
         names.application(Source.COMMAND));
   }
 
+  /**
+   * Half of the places that others leave free, on the server and in the database. PostgreSQL does
+   * not tell its cores, so the workers that it may run stand for those. A reader keeps a core busy
+   * for about half of its time.
+   *
+   * @param servers how many serve the reads; a standby has at least its primary's settings
+   */
+  public int spare(int servers) {
+    String sql =
+        """
+        SELECT (SELECT count(*) FROM pg_stat_activity WHERE @ours@) + least(
+            current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
+              - coalesce(current_setting('reserved_connections', true)::int, 0)
+              - (SELECT sum(pg_stat_get_db_numbackends(oid)) FROM pg_database),
+            nullif(datconnlimit, -1) - pg_stat_get_db_numbackends(oid)),
+          current_setting('max_worker_processes')::int
+        FROM pg_database WHERE datname = current_database()
+        """;
+    return database.row(
+        expand(sql),
+        row ->
+            Math.min(row.getInt(1) / 2, Source.RESERVED_CONNECTIONS + 2 * servers * row.getInt(2)));
+  }
+
   /** Commands borrow readers' places, so there can be no more of them than of those. */
-  void admitCommand() {
+  void admitCommand(int maxConnections) {
     long earlier =
         database.number(
             """

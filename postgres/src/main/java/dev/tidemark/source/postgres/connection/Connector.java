@@ -40,7 +40,7 @@ public record Connector(PrimaryFinder primary, Names names, int maxConnections) 
         () -> {
           Database database = connect(Source.COMMAND);
           return database.orClose(() -> {
-            new Backends(database, names, maxConnections).admitCommand();
+            new Backends(database, names).admitCommand(maxConnections);
             return database;
           });
         });
@@ -49,7 +49,7 @@ public record Connector(PrimaryFinder primary, Names names, int maxConnections) 
   /** {@code ordinary} must stay open until this returns, as its lock keeps other relays out. */
   public Database openReplication(Database ordinary, String owner) {
     ordinary.expireWhenIdle();
-    new Backends(ordinary, names, maxConnections).endWalSenders();
+    new Backends(ordinary, names).endWalSenders();
     return reopenReplication(ordinary, owner);
   }
 

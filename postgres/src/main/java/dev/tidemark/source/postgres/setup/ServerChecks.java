@@ -84,7 +84,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
   }
 
   RoleLimit roleLimit() {
-    return RoleLimit.find(database, names, role, options.maxConnections());
+    return new RoleLimit(database, names, options, role);
   }
 
   String setting(String name) {

@@ -119,11 +119,12 @@ public final class SetUpScript {
 
   private void role(ServerChecks server) {
     RoleLimit limit = server.roleLimit();
-    if (limit.present() != limit.wanted()) {
+    RoleLimit.Change change = limit.change();
+    if (change.present() != change.wanted()) {
       add(
-          attempt(server.names(), limit.statement(limit.wanted()))
+          attempt(server.names(), limit.statement(change.wanted()))
               + " -- leave this out if anything else logs in as this role",
-          limit.statement(limit.present()) + ";");
+          limit.statement(change.present()) + ";");
     }
     if (!server.mayReplicate()) {
       add(attempt(server.names(), server.replication(true)), server.replication(false) + ";");

@@ -130,7 +130,7 @@ public final class Standbys {
   private void end(PostgresUrl url, String deadOwner, String self) {
     synchronized (url) {
       try (Database database = open(url, self)) {
-        new Backends(database, names, options.maxConnections()).end(deadOwner);
+        new Backends(database, names).end(deadOwner);
       } catch (SourceException e) {
         LOG.debug("A dead node's connections to a standby could not be ended", e);
       }
