@@ -62,6 +62,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -128,6 +129,11 @@ public final class Pipeline implements Remains, AutoCloseable {
     if (!catalog.isLost()) {
       tables.upgrade();
     }
+  }
+
+  /** Call it before {@link #create}. It does nothing to a pipeline that has its topics. */
+  public void chooseShards(IntSupplier choice) {
+    topics.chooseShards(choice);
   }
 
   /** Whether some broker answers, however Kafka fares as a whole. */

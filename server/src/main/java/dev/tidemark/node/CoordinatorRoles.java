@@ -59,7 +59,7 @@ final class CoordinatorRoles {
         new FirstShards(
             config,
             pipeline.catalog(),
-            MemoryBudgets.shardsThatFit(Runtime.getRuntime().maxMemory()),
+            MemoryBudgets.shardsThatFit(),
             pipeline::brokerCount,
             growth::want);
     connectionSizer = new ConnectionSizer(config, coordinatorState);
@@ -142,8 +142,7 @@ final class CoordinatorRoles {
               releases.step(nowMillis);
               firstSight.step(nowMillis);
               connectionSizer.step(session, nowMillis);
-              int connections = coordinatorState.connectionLimit();
-              if (firstShards.allow(shards, connections, session, nowMillis)) {
+              if (firstShards.allow(shards, session, nowMillis)) {
                 keeper.step(nowMillis, this::awaitWriters);
               }
             } finally {

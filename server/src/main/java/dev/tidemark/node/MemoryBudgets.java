@@ -34,8 +34,9 @@ record MemoryBudgets(long heapBytes, int shards) {
     }
   }
 
-  /** A power of two, with room for all of them to copy at once. */
-  static int shardsThatFit(long heapBytes) {
+  /** A power of two, with room in this process for all of them to copy at once. */
+  static int shardsThatFit() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
     return (int) Long.highestOneBit(heapBytes / HEAP_BYTES_PER_BUSY_SHARD);
   }
 

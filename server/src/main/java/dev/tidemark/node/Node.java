@@ -10,13 +10,16 @@ import dev.tidemark.cluster.Membership;
 import dev.tidemark.cluster.NodeIdentity;
 import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.Quotas;
+import dev.tidemark.cluster.coordinator.FirstShards;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.CopyService;
 import dev.tidemark.failure.Polling;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.kafka.ControlTopics;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
@@ -81,6 +84,9 @@ public final class Node implements AutoCloseable {
     kafkaWait = new KafkaWait(pipeline);
     // A pipeline of an earlier release is refused here, before anything has been written to it.
     kafkaWait.run(pipeline::binding);
+    if (!config.shardsAreSet()) {
+      kafkaWait.run(() -> pipeline.chooseShards(() -> firstShards(config, pipeline, source)));
+    }
     // First, as the number of shards cannot be lowered once the topics exist.
     int asked = config.shardsAreSet() ? config.shards() : 0;
     kafkaWait.run(() ->
@@ -103,6 +109,17 @@ public final class Node implements AutoCloseable {
     startUpCheck = new StartUpCheck(reachedBefore, startedMillis);
     membership = new Membership(identity, quotas, control::say, random, startedMillis);
     leaseEndsMillis = startedMillis + Membership.LEASE_MILLIS;
+  }
+
+  /** A source that cannot be asked is the coordinator's to report, which also adds shards later. */
+  private static int firstShards(Config config, Pipeline pipeline, Source source) {
+    try (Session session = source.connect(Source.COMMAND)) {
+      return FirstShards.calledFor(
+          config, session, MemoryBudgets.shardsThatFit(), pipeline::brokerCount);
+    } catch (SourceException e) {
+      LOG.debug("the source was not asked for its size", e);
+      return config.shards();
+    }
   }
 
   private static String hostName() {

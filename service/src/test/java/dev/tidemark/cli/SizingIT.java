@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
@@ -30,8 +31,10 @@ class SizingIT {
 
     CompletableFuture<Void> writer = CompletableFuture.runAsync(this::write);
 
-    rig.startNodes();
     try (Pipeline pipeline = Pipeline.open(rig.config())) {
+      // As up does. The nodes then find eight shards.
+      pipeline.create();
+      rig.startNodes();
       Programs.await(
           "it has begun to grow",
           () -> pipeline.binding().map(bound -> bound.history().shards()).isPresent());
@@ -55,6 +58,22 @@ class SizingIT {
                 .map(lane -> lane.placement().table().table() + " " + lane.placement().lanes())
                 .distinct())
         .contains("giant 16", "large 8", "small 1", "late 2");
+  }
+
+  @Test
+  void nodesThatMakeTheTopicsGiveThemTheShardsThatTheDataCallsFor() {
+    claim("giant", 74_000);
+
+    CompletableFuture<Void> started = CompletableFuture.runAsync(rig::startNodes);
+    try (Pipeline pipeline = Pipeline.open(rig.config())) {
+      Programs.await("the topics exist", pipeline::exists);
+      assertThat(pipeline.preparedShards()).isEqualTo(16);
+
+      started.join();
+      rig.run("status", "--wait-live", "90").succeeded();
+      assertThat(pipeline.binding().orElseThrow().history().shards()).isEqualTo(Shards.of(16));
+    }
+    assertThat(rig.assertExact().gaps()).isZero();
   }
 
   private void claim(String table, long megabytes) {

@@ -5,6 +5,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.Shards;
+import dev.tidemark.source.ConnectionLimit;
 import dev.tidemark.source.Session;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
@@ -12,8 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has a new pipeline grow to the shards that its data needs before its tables are placed. So only
- * the coordinator asks the source, however many nodes start together.
+ * Sees to it that a new pipeline has the shards that its data needs before its tables are placed.
+ * The node that makes its topics usually gives them that many. If it could not ask the source, or a
+ * command made the topics, the pipeline has to grow first, which takes several times as long.
  */
 public final class FirstShards {
   private static final Logger LOG = LoggerFactory.getLogger(FirstShards.class);
@@ -40,11 +42,20 @@ public final class FirstShards {
     this.grow = grow;
   }
 
-  /** Whether the tables may be placed on so many shards, given the limit on connections. */
-  public boolean allow(int shards, int connections, Session session, long nowMillis) {
+  /** The shards of a pipeline that begins now, and never fewer than the config's number. */
+  public static int calledFor(Config config, Session session, int most, IntSupplier brokers) {
+    var included = session.list().stream().filter(one -> config.includes(one.name())).toList();
+    int connections =
+        ConnectionLimit.of(config.source().maxConnections(), () -> included)
+            .within(session.protection()::spareConnections);
+    int shards = Math.min(most, Sizing.shards(config, included, connections, brokers));
+    return Math.max(config.shards(), shards);
+  }
+
+  /** Whether the tables may be placed on so many shards. */
+  public boolean allow(int shards, Session session, long nowMillis) {
     if (!chosen && !config.shardsAreSet() && Sizing.isDue(catalog)) {
-      var included = session.list().stream().filter(one -> config.includes(one.name())).toList();
-      wanted = Math.min(most, Sizing.shards(config, included, connections, brokers));
+      wanted = calledFor(config, session, most, brokers);
       deadlineMillis = nowMillis + PATIENCE_MILLIS;
       grow.accept(wanted);
       if (wanted > shards) {

@@ -12,6 +12,7 @@ import dev.tidemark.source.Session;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ public final class Growth {
   private record Beginning(Catalog.Binding binding, List<Long> journalEnds, Entry.Begin mark) {}
 
   private int wanted;
+  private final IntPredicate isConfigured;
   private final String owner;
   private final Remains pipeline;
   private final IntConsumer prepare;
@@ -45,6 +47,7 @@ public final class Growth {
   /** {@code prepare} gives the topics the partitions for so many shards. */
   public Growth(Config config, String owner, Remains pipeline, IntConsumer prepare) {
     wanted = config.shardsAreSet() ? config.shards() : 0;
+    isConfigured = shards -> config.shardsAreSet() || shards == config.shards();
     this.owner = owner;
     this.pipeline = pipeline;
     this.prepare = prepare;
@@ -69,7 +72,9 @@ public final class Growth {
     }
 
     Shards shards = Objects.requireNonNullElse(binding.history().shards(), Shards.of(first));
-    if (shards.placed() == shards.journaled() && wanted <= shards.placed()) {
+    // The config cannot stand in for lost topics of a number that followed from the data.
+    boolean isKept = binding.history().shards() != null || isConfigured.test(first);
+    if (isKept && shards.placed() == shards.journaled() && wanted <= shards.placed()) {
       nextMillis = nowMillis + IDLE_MILLIS;
       return;
     }

@@ -20,7 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -28,17 +31,34 @@ import java.util.stream.Stream;
  * stays in the journal until the progress topic and the shard's checkpoint tell of it.
  */
 public final class CatalogRecovery {
+  private static final int SHARDS_AT_ONCE = 8;
+
   private CatalogRecovery() {}
 
   /** The tables that a restore would find without the checkpoints. It passes over damage. */
   static Set<TableName> startedTables(Topics topics) {
-    Set<Placement> found = started(topics);
+    return fromEachShard(topics, shard -> startedOrEnded(topics, shard))
+        .map(Placement::table)
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<Placement> startedOrEnded(Topics topics, int shard) {
+    Set<Placement> found = started(topics, shard);
     topics.readIntact(
         Topic.SCHEMAS,
+        shard,
         record ->
             SchemaJson.lastReport(record.value())
                 .ifPresent(report -> report.lanes().forEach(lane -> found.add(lane.placement()))));
-    return found.stream().map(Placement::table).collect(Collectors.toSet());
+    return found;
+  }
+
+  /** A new pipeline's first tables wait for this, and each read is mostly round trips. */
+  private static Stream<Placement> fromEachShard(Topics topics, IntFunction<Set<Placement>> read) {
+    return IntStream.range(0, topics.shards())
+        .boxed()
+        .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, read::apply))
+        .flatMap(Set::stream);
   }
 
   /** Aborted records count too, as a consumer may have had theirs. */
@@ -73,7 +93,9 @@ public final class CatalogRecovery {
    */
   public static void restore(
       Topics topics, KafkaCatalog catalog, Catalog.Binding binding, List<Placement> saved) {
-    Set<Placement> found = started(topics);
+    Set<Placement> found =
+        fromEachShard(topics, shard -> started(topics, shard))
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     found.addAll(saved);
     // With relation zero, it takes back no route that a table with the name may need now.
     List<Tombstone> tombstones =
@@ -83,11 +105,12 @@ public final class CatalogRecovery {
     catalog.restore(binding, List.copyOf(found), tombstones);
   }
 
-  private static Set<Placement> started(Topics topics) {
+  private static Set<Placement> started(Topics topics, int shard) {
     Set<Placement> found = new LinkedHashSet<>();
     BatchParts parts = new BatchParts();
     topics.readIntact(
         Topic.JOURNAL,
+        shard,
         record -> {
           for (Entry entry :
               parts
@@ -102,6 +125,7 @@ public final class CatalogRecovery {
         });
     topics.readIntact(
         Topic.PROGRESS,
+        shard,
         record ->
             ProgressJson.decode(record.value().toArray()).lanes().stream()
                 .filter(lane -> lane.settings() != null)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.failure.Polling;
 import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
@@ -18,6 +19,7 @@ import dev.tidemark.kafka.protocol.connection.Trimmer;
 import dev.tidemark.kafka.topics.TopicPlans.Layout;
 import dev.tidemark.kafka.topics.TopicPolicy.Wish;
 import dev.tidemark.model.table.Placement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.DeleteTopicsOptions;
@@ -49,6 +52,9 @@ import tools.jackson.core.JacksonException;
 /** Makes, finds, trims and deletes a pipeline's topics. Safe to share between threads. */
 public final class Topics {
   private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
+
+  private static final Duration CHOICE_PATIENCE = Duration.ofSeconds(15);
+  private static final Duration CHOICE_NAP = Duration.ofMillis(100);
 
   /** The offsets that a partition holds, open transactions included. */
   public record Extent(long start, long end) {}
@@ -130,6 +136,25 @@ public final class Topics {
   public int partitions(String topic) {
     TopicDescription found = maker().describe(List.of(topic)).get(topic);
     return found == null ? 0 : found.partitions().size();
+  }
+
+  /**
+   * Gives a pipeline that has no topics yet the shards that {@code choice} names. Of the nodes that
+   * start together, only the one that creates the first topic makes that choice, and the others
+   * wait for it. If they wait in vain, the pipeline begins with the config's number.
+   */
+  public void chooseShards(IntSupplier choice) {
+    if (findLayout().isPresent()) {
+      return;
+    }
+    requireRequests();
+    NewTopic first = plans.fixed(Topic.RECEIPTS, new Layout(1, replicas()));
+    TopicMaker.Outcome outcome = maker().create(List.of(first));
+    if (!outcome.created().isEmpty()) {
+      createLayout(choice.getAsInt());
+    } else if (!outcome.existing().isEmpty() && !exists(names.of(Topic.CATALOG))) {
+      var _ = Polling.until(CHOICE_PATIENCE, CHOICE_NAP, () -> findLayout().isPresent());
+    }
   }
 
   public void createFixed() {
@@ -281,6 +306,12 @@ public final class Topics {
 
   /** As {@link #readAll} for every shard. It passes over what Kafka or the sink finds damaged. */
   public void readIntact(Topic topic, Consumer<Fetches.Fetched> sink) {
+    for (int shard = 0; shard < shards(); shard++) {
+      readIntact(topic, shard, sink);
+    }
+  }
+
+  void readIntact(Topic topic, int shard, Consumer<Fetches.Fetched> sink) {
     Consumer<Fetches.Fetched> ifIntact =
         record -> {
           try {
@@ -289,9 +320,7 @@ public final class Topics {
             LOG.debug("A damaged record of {} was passed over", names.of(topic), damaged);
           }
         };
-    for (int shard = 0; shard < shards(); shard++) {
-      read(topic, shard, ifIntact, true);
-    }
+    read(topic, shard, ifIntact, true);
   }
 
   private void read(
@@ -400,19 +429,23 @@ public final class Topics {
     return Optional.ofNullable(knownLayout);
   }
 
-  /** Nodes whose configurations differ race for one topic, and all follow the winner. */
   private Layout layout() {
     if (findLayout().isEmpty()) {
-      NewTopic first = plans.fixed(Topic.CHECKPOINTS, new Layout(options.shards(), replicas()));
-      String refusal = maker().create(List.of(first)).refusals().get(first.name());
-      if (refusal != null) {
-        throw new PipelineException(refusal);
-      }
-      knownLayout =
-          Layout.of(
-              requireNonNull(maker().awaitAll(List.of(first.name()), _ -> true).get(first.name())));
+      createLayout(options.shards());
     }
     return new Layout(shards(), replicas());
+  }
+
+  /** Nodes whose numbers differ race for one topic, and all follow the winner. */
+  private void createLayout(int shards) {
+    NewTopic first = plans.fixed(Topic.CHECKPOINTS, new Layout(shards, replicas()));
+    String refusal = maker().create(List.of(first)).refusals().get(first.name());
+    if (refusal != null) {
+      throw new PipelineException(refusal);
+    }
+    knownLayout =
+        Layout.of(
+            requireNonNull(maker().awaitAll(List.of(first.name()), _ -> true).get(first.name())));
   }
 
   /** How many a topic must have. A broker that is down counts, as it will be back. */

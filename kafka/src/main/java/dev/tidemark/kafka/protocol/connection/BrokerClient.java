@@ -156,7 +156,7 @@ public final class BrokerClient implements AutoCloseable {
     List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
     metadata.want(partitions);
     List<MetadataResponse> answers =
-        names.isEmpty() ? List.of() : TopicMetadata.confirmed(this, names);
+        names.isEmpty() ? List.of() : TopicMetadata.confirmed(this, names, partitions);
     answers.forEach(answer -> metadata.updateWithCurrentRequestVersion(answer, true, now()));
     return answers;
   }

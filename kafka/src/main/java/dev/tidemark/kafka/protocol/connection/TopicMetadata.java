@@ -2,6 +2,7 @@ package dev.tidemark.kafka.protocol.connection;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,12 +12,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What brokers say of topics now. An admin client would do, but after a broker has died silently it
@@ -49,7 +52,7 @@ public final class TopicMetadata {
   public static Set<String> missing(BrokerClient brokerClient, List<String> topics) {
     Set<String> missing = new HashSet<>(topics);
     if (!missing.isEmpty()) {
-      for (MetadataResponse answer : confirmed(brokerClient, topics)) {
+      for (MetadataResponse answer : confirmed(brokerClient, topics, List.of())) {
         missing.retainAll(answer.topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
       }
     }
@@ -59,14 +62,14 @@ public final class TopicMetadata {
   /** Those of these topics that every broker knows, and that are not denied. */
   public static Set<String> present(BrokerClient brokerClient, List<String> topics) {
     Set<String> present = new HashSet<>(topics);
-    confirmed(brokerClient, topics)
+    confirmed(brokerClient, topics, List.of())
         .forEach(answer -> present.retainAll(answer.topicsByError(Errors.NONE)));
     return present;
   }
 
   /** The brokers that a topic's replicas agree on. One that is cut off still lists itself. */
   public static List<Node> brokers(BrokerClient brokerClient, String anyTopic) {
-    List<MetadataResponse> answers = confirmed(brokerClient, List.of(anyTopic));
+    List<MetadataResponse> answers = confirmed(brokerClient, List.of(anyTopic), List.of());
     return answers.getFirst().brokers().stream()
         .filter(broker -> answers.stream().allMatch(answer -> answer.brokers().contains(broker)))
         .toList();
@@ -78,8 +81,11 @@ public final class TopicMetadata {
    * that is alive in that view can have taken a partition over. So all of those are heard, and
    * those in their views in turn, as a successor may have been cut off too. One that is silent is
    * waited for until Kafka gives it up, as a write would wait for it.
+   *
+   * @param partitions those that the answers must be right about; all of a topic that has none here
    */
-  static List<MetadataResponse> confirmed(BrokerClient brokerClient, List<String> topics) {
+  static List<MetadataResponse> confirmed(
+      BrokerClient brokerClient, List<String> topics, Collection<TopicPartition> partitions) {
     Retries retries = brokerClient.retries("ask the replicas of " + topics.getFirst());
     while (true) {
       Node first = brokerClient.anyBroker();
@@ -88,7 +94,8 @@ public final class TopicMetadata {
         List<MetadataResponse> answers =
             askAround(
                 first,
-                broker -> (MetadataResponse) brokerClient.call(broker, about(topics)),
+                partitions,
+                brokers -> describe(brokerClient, brokers, topics),
                 (broker, view) -> EligibleReplicas.areAlive(brokerClient, broker, view));
         if (!answers.isEmpty()) {
           return answers;
@@ -98,30 +105,57 @@ public final class TopicMetadata {
     }
   }
 
-  /** Empty unless some of the answers that count {@link #confirmEachOther}. */
+  private static Map<Node, MetadataResponse> describe(
+      BrokerClient brokerClient, List<Node> brokers, List<String> topics) {
+    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+    brokers.forEach(broker -> requests.put(broker, about(topics)));
+    Map<Node, MetadataResponse> answers = new HashMap<>();
+    brokerClient
+        .call(requests)
+        .forEach((broker, answer) -> answers.put(broker, (MetadataResponse) answer));
+    return answers;
+  }
+
+  /**
+   * Empty unless some of the answers that count {@link #confirmEachOther}.
+   *
+   * @param ask asks these brokers side by side, and leaves out the silent ones
+   */
   static List<MetadataResponse> askAround(
       Node first,
-      Function<Node, @Nullable MetadataResponse> ask,
+      Collection<TopicPartition> partitions,
+      Function<List<Node>, Map<Node, MetadataResponse>> ask,
       BiPredicate<Node, MetadataResponse> counts) {
+    Map<String, Set<Integer>> numbers =
+        partitions.stream()
+            .collect(
+                Collectors.groupingBy(
+                    TopicPartition::topic,
+                    Collectors.mapping(TopicPartition::partition, Collectors.toSet())));
     List<MetadataResponse> answers = new ArrayList<>();
     Map<Integer, List<Integer>> witnessIds = new HashMap<>();
     Set<Integer> asked = new HashSet<>();
-    Deque<Node> wanted = new ArrayDeque<>(List.of(first));
+    List<Node> wanted = new ArrayList<>(List.of(first));
     Deque<Node> others = new ArrayDeque<>();
     while (!wanted.isEmpty() || !confirmEachOther(witnessIds)) {
-      Node next = wanted.isEmpty() ? others.poll() : wanted.poll();
-      if (next == null) {
+      if (wanted.isEmpty() && others.isEmpty()) {
         return List.of();
       }
-      MetadataResponse answer = asked.add(next.id()) ? ask.apply(next) : null;
-      if (answer != null) {
-        List<Node> witnesses = witnesses(answer);
-        answers.add(answer);
-        if (counts.test(next, answer)) {
-          witnessIds.put(next.id(), witnesses.stream().map(Node::id).toList());
+      List<Node> next = new ArrayList<>(wanted.isEmpty() ? List.of(others.remove()) : wanted);
+      wanted.clear();
+      next.removeIf(broker -> !asked.add(broker.id()));
+      Map<Node, MetadataResponse> heard = next.isEmpty() ? Map.of() : ask.apply(next);
+      for (Node broker : next) {
+        MetadataResponse answer = heard.get(broker);
+        if (answer != null) {
+          List<Node> witnesses = witnesses(answer, numbers);
+          answers.add(answer);
+          if (counts.test(broker, answer)) {
+            witnessIds.put(broker.id(), witnesses.stream().map(Node::id).toList());
+          }
+          wanted.addAll(witnesses);
+          others.addAll(answer.brokers());
         }
-        wanted.addAll(witnesses);
-        others.addAll(answer.brokers());
       }
     }
     return answers;
@@ -135,15 +169,21 @@ public final class TopicMetadata {
         : !left.isEmpty();
   }
 
-  /** The living replicas in this view. Any broker may know a topic for which it has none. */
-  private static List<Node> witnesses(MetadataResponse answer) {
+  /**
+   * The living replicas in this view of the partitions with these numbers. Any replica of a topic
+   * may know a partition that the view lacks, and any broker a topic.
+   */
+  private static List<Node> witnesses(MetadataResponse answer, Map<String, Set<Integer>> numbers) {
     Set<Integer> replicas = new HashSet<>();
     for (MetadataResponse.TopicMetadata topic : answer.topicMetadata()) {
       List<MetadataResponse.PartitionMetadata> partitions = topic.partitionMetadata();
       if (partitions.isEmpty()) {
         return List.copyOf(answer.brokers());
       }
-      partitions.forEach(partition -> replicas.addAll(partition.replicaIds));
+      Set<Integer> meant = numbers.getOrDefault(topic.topic(), Set.of());
+      var known = partitions.stream().filter(one -> meant.contains(one.partition())).toList();
+      (meant.isEmpty() || known.size() < meant.size() ? partitions : known)
+          .forEach(partition -> replicas.addAll(partition.replicaIds));
     }
     return answer.brokers().stream().filter(broker -> replicas.contains(broker.id())).toList();
   }

@@ -2,10 +2,14 @@ package dev.tidemark.kafka.protocol.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -111,9 +115,57 @@ class TopicMetadataTest {
     }
   }
 
+  @Test
+  void onlyAPartitionsOwnReplicasAreAskedAndAllAtOnce() {
+    assertThat(turns(List.of(new TopicPartition("t", 7)))).containsExactly(1, 3);
+  }
+
+  @Test
+  void allReplicasAreAskedAboutAWholeTopicOrAPartitionThatMayBeNew() {
+    assertThat(turns(List.of())).containsExactly(1, 47);
+    assertThat(turns(List.of(new TopicPartition("t", 7), new TopicPartition("t", 48))))
+        .containsExactly(1, 47);
+  }
+
   private static List<MetadataResponse> askAround(
       Node first, Function<Node, MetadataResponse> ask) {
-    return TopicMetadata.askAround(first, ask, (_, _) -> true);
+    return TopicMetadata.askAround(
+        first, List.of(new TopicPartition("t", 0)), each(ask), (_, _) -> true);
+  }
+
+  private static Function<List<Node>, Map<Node, MetadataResponse>> each(
+      Function<Node, MetadataResponse> ask) {
+    return brokers -> {
+      Map<Node, MetadataResponse> answers = new HashMap<>();
+      brokers.forEach(broker -> answers.computeIfAbsent(broker, ask));
+      return answers;
+    };
+  }
+
+  /** How many of 48 brokers are asked at each turn, about a topic with a partition led by each. */
+  private static List<Integer> turns(List<TopicPartition> partitions) {
+    List<Integer> turns = new ArrayList<>();
+    List<MetadataResponsePartition> all =
+        IntStream.range(0, 48)
+            .mapToObj(index ->
+                new MetadataResponsePartition()
+                    .setPartitionIndex(index)
+                    .setLeaderId(index)
+                    .setReplicaNodes(List.of(index, (index + 1) % 48, (index + 2) % 48)))
+            .toList();
+    MetadataResponse view = ledBy(0, List.of(), 48);
+    view.data().topics().find("t").setPartitions(all);
+    List<MetadataResponse> answers =
+        TopicMetadata.askAround(
+            new Node(0, "b0", 9092),
+            partitions,
+            brokers -> {
+              turns.add(brokers.size());
+              return each(_ -> view).apply(brokers);
+            },
+            (_, _) -> true);
+    assertThat(answers).isNotEmpty();
+    return turns;
   }
 
   private static MetadataResponse without(MetadataResponse answer, Set<Integer> givenUp) {
