@@ -61,12 +61,16 @@ public record RoleLimit(Database database, Names names, SourceOptions options, S
     }
     String remedy = "run " + statement(change.wanted());
     if (isTooLow(present)) {
-      String cause = "%s may open only %d connections, fewer than source.max_connections needs";
-      return Optional.of(new Problem(cause.formatted(role, present), remedy, present < LEAST));
+      String cause =
+          "%s may open only %d connections, fewer than source.max_connections needs"
+              .formatted(role, present);
+      return Optional.of(new Problem(cause, remedy, present < LEAST));
     }
     if (present >= 0 && present < change.wanted()) {
-      String cause = "%s may open only %d connections, and a copy of this size could use more";
-      return Optional.of(Problem.note(cause.formatted(role, present), remedy));
+      String cause =
+          "%s may open only %d connections, and a copy of this size could use more"
+              .formatted(role, present);
+      return Optional.of(Problem.note(cause, remedy));
     }
     return Optional.of(
         new Problem(

@@ -40,7 +40,6 @@ public final class Standbys {
   /** Where a session reads; null for the primary. */
   private record Seat(@Nullable Standby standby, long sinceNanos) {}
 
-  private final SourceOptions options;
   private final Names names;
   private final List<Standby> all = new ArrayList<>();
   private final Map<StandbyReads, Seat> seats = new HashMap<>();
@@ -49,7 +48,6 @@ public final class Standbys {
 
   /** Throws {@link IllegalArgumentException} if a URL is malformed. */
   public Standbys(SourceOptions options) {
-    this.options = options;
     names = Names.of(options.pipeline());
     for (String url : options.replicas()) {
       new PostgresUrl(url).servers().forEach(server -> all.add(new Standby(server)));
