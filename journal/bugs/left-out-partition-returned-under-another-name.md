@@ -16,11 +16,20 @@ That first covered only a return from another topic. But a namesake in a family 
 
 **Turned down.** Emptying the retired name unasked. A retired lane gets no debt, so a shard that is lost with the mark would keep its rows.
 
-**After a restore.** If the rename lies in a lost history after which the source has other ids, nothing links the two names. So `new-epoch` records as suspects those partitions of the root whose names have never been started (`UnfoundPartitions`), and each stops in the same way.
-The remedy also suits a suspect that is another table, as it deletes the rows that were left. Partitions that are made later are no suspects.
+**After a restore.** If the rename lies in a lost history after which the source has other ids, nothing links the two names. A name alone proves nothing either, as two partitions may have traded theirs.
+So there is one rule: unless `new-epoch` finds a left-out name with its id, it records as suspects all partitions of the root that lack the name and id of their own last start (`UnfoundPartitions`). No suspect starts while that name has rows in the topic.
 
-Bounds would have named the partition in most cases, but no record has them, and a detach can change them. Stopping every later partition would have needed no record, but would have stopped a daily job for good.
-A partition that takes another's name in that history, or gives its own to another, counts as dropped: its rows stay, as those of any left-out partition that is dropped do.
+| invariant | how |
+|---|---|
+| Suspects wait until the rows are gone, and not only until the name has a table again. | They are a field of the name's record, with the topic. They had been part of its latest start, which the namesake's start and a move both replace. |
+| The remedy waits for no suspect. | A suspect cannot pay its debt, and a new leaf waits for all debts of its family. So a start that only fails or deletes passes that barrier (`PendingTable.holdsUpSuspects`). |
+| Two left-out partitions that suspect each other can both be freed. | Each deletes its rows first, and is then held like any suspect. |
 
-**Tried for the traded names.** [A patch](../left-out-partition-trades-names.patch) suspects siblings too, and its three new cases of `LeftRowsIT` pass. It is not applied, as after a second epoch the remedy then starts no table.
-`aLeftOutPartitionThatARestoreRenamesAndRenumbersStopsUntilItIsCopiedAfresh` shows that, and passes without the patch. The cause was not found.
+Whether a name still has rows goes by its latest report, of an ended lane or a present one. That replaced three special cases for blank and closed lanes.
+Partitions that are made later are no suspects. Nor are those that had been started, if the left-out one is known to have been dropped: its rows stood beside theirs before the restore too.
+
+**The price.** After a dump, one left-out partition with rows stops all its siblings, though every name is as it was. Bounds would have cleared them in most cases. But no record has those, a detach can change them, and a lost catalog would lose them.
+
+**A first attempt** suspected siblings only if the name was gone, and kept them in the latest start. After a second epoch its remedy started no table. We did not trace that. By reading, the barrier in the second row explains it.
+
+**Tests.** `TradedNamesIT`, `LeftRowsAfterRestoreIT` and `LeftRowsTest`.

@@ -87,11 +87,10 @@ public final class NewEpoch {
     Optional<Binding> last = bindingOf(shown);
     LeftRowRules leftRows = survey.leftRows();
     boolean whole = shown.shards().isEmpty();
+    // A run that was cut short may have buried the names that it had yet to look for.
+    boolean hasRecords = last.filter(bound -> !bound.history().isNew()).isPresent();
     UnfoundPartitions unfound =
-        new UnfoundPartitions(
-            leftRows,
-            session.list(),
-            last.isPresent() && leftRows.hasItsSource() ? catalog.tables() : null);
+        new UnfoundPartitions(leftRows, session.list(), hasRecords ? catalog.tables() : null);
     Binding halted =
         whole
             ? raiseEpoch(last, shown.wentBack() ? Halt.ofAll(Halt.WENT_BACK) : UNFINISHED)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.testing.Recovery;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,26 +15,14 @@ class LeftRowsAfterRestoreIT extends LeftRowsFixture {
   void aLeftOutPartitionThatARestoreRenamesAndRenumbersStopsUntilItIsCopiedAfresh(String lostNext) {
     start();
     leaveOut();
-    rig.killNodes();
-    server.crash();
-    rig.source().reinitialize();
-    server.resume();
-    server.execute(
-        """
-        SELECT lo_create(0) FROM generate_series(1, 5000);
-        CREATE TABLE root (id int PRIMARY KEY, note text) PARTITION BY LIST (id);
-        CREATE TABLE renamed PARTITION OF root FOR VALUES IN (1, 2);
-        CREATE TABLE root_b PARTITION OF root FOR VALUES IN (3);
-        ALTER TABLE renamed REPLICA IDENTITY FULL;
-        ALTER TABLE root_b REPLICA IDENTITY FULL;
-        INSERT INTO root VALUES (2, 'a'), (3, 'b')
-        """);
+    restoreWithOtherIds(Map.of("renamed", "1, 2", "root_b", "3"));
     if (lostNext.isEmpty()) {
       rig.set("source.exclude", List.of());
     }
     rig.startNodes();
     Recovery.beginNewEpoch(rig, "");
-    sinks.awaitInStatus(RENAMED, 1);
+    // Either may be the left-out one. While that is excluded, root_b stops as its misspelling.
+    sinks.awaitInStatus(RENAMED, lostNext.isEmpty() ? 2 : 1);
     if (!lostNext.isEmpty()) {
       beginNewEpoch(lostNext);
       sinks.awaitInStatus(RENAMED, 1);

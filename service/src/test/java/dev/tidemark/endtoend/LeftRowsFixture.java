@@ -12,6 +12,7 @@ import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AutoClose;
@@ -57,6 +58,22 @@ abstract class LeftRowsFixture {
     return sinks
         .records("root")
         .filter(record -> !new String(record.key(), UTF_8).contains("\"id\":3"));
+  }
+
+  /** With the values of each partition by its name. It lacks the first row. */
+  void restoreWithOtherIds(Map<String, String> partitions) {
+    rig.killNodes();
+    server.crash();
+    rig.source().reinitialize();
+    server.resume();
+    server.execute(
+        "SELECT lo_create(0) FROM generate_series(1, 5000)",
+        "CREATE TABLE root (id int PRIMARY KEY, note text) PARTITION BY LIST (id)");
+    partitions.forEach((name, values) ->
+        server.execute(
+            "CREATE TABLE %s PARTITION OF root FOR VALUES IN (%s)".formatted(name, values),
+            "ALTER TABLE %s REPLICA IDENTITY FULL".formatted(name)));
+    server.execute("INSERT INTO root VALUES (2, 'a'), (3, 'b')");
   }
 
   void rename() {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param sinkKey that of its latest start in this topic; null if it had none, or it is not known
  * @param freshBase the highest seq to which a fresh copy may have made its lanes jump; or zero
  * @param carry the latest that verify has found
+ * @param suspects null unless it has left rows whose table a new epoch did not find under its name
  */
 public record TableRecord(
     int version,
@@ -41,7 +42,8 @@ public record TableRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Dealing dealing,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey sinkKey,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshBase,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Carry carry) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Carry carry,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Suspects suspects) {
 
   /**
    * The rows in the table's topic are of this relation, attached like this.
@@ -53,17 +55,13 @@ public record TableRecord(
    * @param bareKeys whether an earlier release gave its rows Kafka keys that do not name it, which
    *     are right only under a root with a primary key
    * @param hashes those of its latest start, if it has several lanes and follows migrations
-   * @param suspects the relations that it may be, if a new epoch has found neither its name nor its
-   *     id
    */
   public record Admission(
       long relation,
       @Nullable Attachment attachment,
       List<String> laneColumns,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bareKeys,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<Long> suspects) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes) {
     public Admission(long relation, @Nullable Attachment attachment, List<String> laneColumns) {
       this(relation, attachment, laneColumns, false, null);
     }
@@ -72,20 +70,10 @@ public record TableRecord(
     public Admission of(long other, Attachment attached) {
       return new Admission(other, attached, laneColumns, false, other == relation ? hashes : null);
     }
-
-    public Admission(
-        long relation,
-        @Nullable Attachment attachment,
-        List<String> laneColumns,
-        boolean bareKeys,
-        @Nullable RowHashes hashes) {
-      this(relation, attachment, laneColumns, bareKeys, hashes, List.of());
-    }
-
-    public Stream<Long> possibleRelations() {
-      return Stream.concat(Stream.of(relation), suspects.stream());
-    }
   }
+
+  /** The name has left rows in this family's topic, which may be of any of these relations. */
+  public record Suspects(String topic, List<Long> relations) {}
 
   /** What a table that moves does with the rows in its old topic. */
   public enum Leaving {
@@ -112,6 +100,7 @@ public record TableRecord(
         null,
         null,
         0,
+        null,
         null);
   }
 
@@ -137,6 +126,7 @@ public record TableRecord(
               null,
               null,
               0,
+              null,
               null);
     }
     return record.buried(placements.getLast());
@@ -197,7 +187,7 @@ public record TableRecord(
   public TableRecord withVersion(int other) {
     return new TableRecord(
         other, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        dealing, sinkKey, freshBase, carry);
+        dealing, sinkKey, freshBase, carry, suspects);
   }
 
   public TableRecord withTopic(String topic) {
@@ -205,7 +195,7 @@ public record TableRecord(
     Tombstone dead = tombstone == null ? null : tombstone.in(other);
     return new TableRecord(
         version, other, relations, parents, first, admission, earlier, leaving, dead, dealing,
-        sinkKey, freshBase, carry);
+        sinkKey, freshBase, carry, suspects);
   }
 
   /** Stored before the mark, so that a move is either on record by then or counts from above it. */
@@ -223,7 +213,8 @@ public record TableRecord(
         dealing,
         sinkKey,
         Math.max(freshBase, seqBase),
-        carry);
+        carry,
+        suspects);
   }
 
   public TableRecord withRelation(long relation) {
@@ -233,13 +224,13 @@ public record TableRecord(
   public TableRecord withParents(List<TableName> latest) {
     return new TableRecord(
         version, placement, relations, latest, first, admission, earlier, leaving, tombstone,
-        dealing, sinkKey, freshBase, carry);
+        dealing, sinkKey, freshBase, carry, suspects);
   }
 
   public TableRecord with(@Nullable Admission latest) {
     return new TableRecord(
         version, placement, relations, parents, first, latest, earlier, leaving, tombstone, dealing,
-        sinkKey, freshBase, carry);
+        sinkKey, freshBase, carry, suspects);
   }
 
   /** Whether only this record could tell a namesake how its topic's keys are dealt out. */
@@ -250,13 +241,13 @@ public record TableRecord(
   public TableRecord withDealing(Dealing latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        latest, sinkKey, freshBase, carry);
+        latest, sinkKey, freshBase, carry, suspects);
   }
 
   public TableRecord withSinkKey(@Nullable SinkKey latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        dealing, latest, freshBase, carry);
+        dealing, latest, freshBase, carry, suspects);
   }
 
   /** For a start with this capture. */
@@ -296,7 +287,7 @@ public record TableRecord(
   public TableRecord withCarry(Carry latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        dealing, sinkKey, freshBase, latest);
+        dealing, sinkKey, freshBase, latest, suspects);
   }
 
   /** As {@link Admission#laneColumns}; empty if none are on record. */
@@ -307,12 +298,27 @@ public record TableRecord(
   /** In another history of the source, ids may be those of any other table. */
   public TableRecord withoutRelations() {
     return with(isBuried() ? List.of() : List.of(0L))
-        .with(admission == null ? null : new Admission(0, null, admission.laneColumns()));
+        .with(admission == null ? null : new Admission(0, null, admission.laneColumns()))
+        .suspecting(null);
   }
 
-  /** For a name whose rows are of one of these relations, or of one that is gone. */
-  public TableRecord suspecting(List<Long> suspects) {
-    return withRelation(0).with(new Admission(0, null, laneColumns(), false, null, suspects));
+  /** Null once the rows that its name had left are gone. Suspects keep it from being buried. */
+  public TableRecord suspecting(@Nullable Suspects latest) {
+    List<Long> kept = isBuried() && latest != null ? List.of(0L) : relations;
+    return new TableRecord(
+        version, placement, kept, parents, first, admission, earlier, leaving, tombstone, dealing,
+        sinkKey, freshBase, carry, latest);
+  }
+
+  public boolean hasSuspectsInItsTopic() {
+    return suspects != null && suspects.topic().equals(placement.topic());
+  }
+
+  /** The relations whose rows its name may have in a topic. */
+  public Stream<Long> possibleOwners() {
+    return Stream.concat(
+        Stream.ofNullable(admission).map(Admission::relation),
+        Stream.ofNullable(suspects).flatMap(some -> some.relations().stream()));
   }
 
   /** Without the tombstone's relations. One of a placement that it has left changes nothing. */
@@ -334,7 +340,8 @@ public record TableRecord(
         dealing,
         sinkKey,
         freshBase,
-        carry);
+        carry,
+        suspects);
   }
 
   /**
@@ -357,7 +364,8 @@ public record TableRecord(
         staysInTopic ? dealing : null,
         staysInTopic ? sinkKey : null,
         freshBase,
-        carry);
+        carry,
+        suspects);
   }
 
   /** For a name that has just moved, and has left these rows in its new topic before. */
@@ -373,18 +381,18 @@ public record TableRecord(
   public TableRecord arrived() {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, null, tombstone, dealing,
-        sinkKey, freshBase, carry);
+        sinkKey, freshBase, carry, suspects);
   }
 
   private TableRecord with(List<Long> others) {
     return new TableRecord(
         version, placement, others, parents, first, admission, earlier, leaving, tombstone, dealing,
-        sinkKey, freshBase, carry);
+        sinkKey, freshBase, carry, suspects);
   }
 
   private TableRecord with(Tombstone dead) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, dead, dealing,
-        sinkKey, freshBase, carry);
+        sinkKey, freshBase, carry, suspects);
   }
 }

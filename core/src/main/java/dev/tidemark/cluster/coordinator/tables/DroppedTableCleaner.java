@@ -101,8 +101,7 @@ final class DroppedTableCleaner {
       // Lanes of an earlier placement go first.
       if (record == null
           || record.leaving() != null
-          || (record.admission() != null
-              && record.admission().possibleRelations().anyMatch(existing::contains))
+          || record.possibleOwners().anyMatch(existing::contains)
           || own.stream()
               .anyMatch(lane -> !lane.placement().id().equals(record.placement().id()))) {
         return;

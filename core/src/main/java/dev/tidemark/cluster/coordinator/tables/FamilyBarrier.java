@@ -105,7 +105,10 @@ final class FamilyBarrier {
     boolean ownsItsKeys = admitted && !table.attachment().catchAll() && !renamed;
     boolean hasOnlyDebts =
         !pending.lanes().isEmpty() && pending.lanes().stream().allMatch(LaneProgress::inherited);
-    if (!placement.family() || pending.record().leaving() != null || (hasOnlyDebts && !renamed)) {
+    if (!placement.family()
+        || pending.record().leaving() != null
+        || pending.holdsUpSuspects()
+        || (hasOnlyDebts && !renamed)) {
       return false;
     }
     if (!sightings.isReported(table, placement.shards())) {

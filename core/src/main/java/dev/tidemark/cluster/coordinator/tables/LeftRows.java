@@ -8,6 +8,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.TableRecord.Leaving;
+import dev.tidemark.model.table.TableRecord.Suspects;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Description;
 import java.util.Collection;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,77 +102,87 @@ final class LeftRows {
     if (!(description instanceof Description.Usable)
         || table.placement().tie() == null
         || table.record().leaving() != null
-        || table.record().admits(table.listing().relation(), table.listing().attachment())) {
+        || table.holdsUpSuspects()) {
       return description;
     }
-    return formerName(table, config)
-        .<Description>map(former ->
-            new Description.Refused(
-                table.name(),
-                "it %s left rows in %s as %s, to which a copy would be added; give it that name again and include it, and rename it once it is live"
-                    .formatted(
-                        isSuspected(former) ? "may have" : "has", former.topic(), former.table())))
+    return placements.lastStartedWith(table.listing().relation()).stream()
+        .filter(other -> !other.name().equals(table.name()))
+        .flatMap(other -> objection(table, other, config).stream())
+        .<Description>map(reason -> new Description.Refused(table.name(), reason))
+        .findFirst()
         .orElse(description);
   }
 
-  private Optional<Placement> formerName(PendingTable table, Config config) {
-    return placements.lastStartedWith(table.listing().relation()).stream()
-        .map(TableRecord::placement)
-        .filter(other -> !other.table().equals(table.name()))
-        .filter(other -> other.topic().equals(table.placement().topic()))
-        // One that is left out may have yet to retire.
-        .filter(other -> !config.includes(other.table()) || hasRetired(other))
-        .filter(other -> isSuspected(other) || hasRowsOf(table.listing().relation(), other))
-        .findFirst();
-  }
-
-  /** Whether a new epoch found its rows, and could not tell which table they are of. */
-  private boolean isSuspected(Placement table) {
-    TableRecord record = placements.record(table.table());
-    return record != null && record.admission() != null && !record.admission().suspects().isEmpty();
+  /** If the other name has rows in the table's topic that stay, and may be the table's own. */
+  private Optional<String> objection(PendingTable table, TableRecord other, Config config) {
+    long relation = table.listing().relation();
+    String topic = table.placement().topic();
+    Suspects suspects = other.suspects();
+    List<LaneProgress> reports = reports(other, topic);
+    List<LaneProgress> withRows =
+        latest(reports.stream()).stream().filter(LaneProgress::leavesRows).toList();
+    if (suspects != null
+        && suspects.topic().equals(topic)
+        && suspects.relations().contains(relation)
+        && withRows.stream().anyMatch(lane -> lane.relation() == 0 || !lane.isCaptured())) {
+      return Optional.of(
+          "it may have left rows in %s as %s, to which a copy would be added; give it that name again unless another partition has it, and include that name so that they can be deleted"
+              .formatted(topic, other.name()));
+    }
+    // One that is left out may have yet to retire.
+    boolean stay = !config.includes(other.name()) || hasRetired(other.placement());
+    // A lane that never started has only handed on the rows of the one before it.
+    boolean areItsOwn =
+        withRows.stream().anyMatch(LaneProgress::inherited)
+            || latest(reports.stream().filter(lane -> lane.relation() != 0)).stream()
+                .anyMatch(lane -> lane.relation() == relation);
+    return other.placement().topic().equals(topic)
+            && !table.record().admits(relation, table.listing().attachment())
+            && !withRows.isEmpty()
+            && stay
+            && areItsOwn
+        ? Optional.of(
+            "it has left rows in %s as %s, to which a copy would be added; give it that name again and include it, and rename it once it is live"
+                .formatted(topic, other.name()))
+        : Optional.empty();
   }
 
   private boolean hasRetired(Placement table) {
     return progress.lanes(table).stream().allMatch(lane -> lane.state() == TableState.RETIRED);
   }
 
-  /** A lane that has started blank has either a debt, or its count in its last report. */
-  private boolean hasRowsOf(long relation, Placement table) {
-    List<LaneProgress> lanes = progress.lanes(table);
-    if (lanes.stream()
-        .anyMatch(lane -> lane.inherited() || (lane.relation() == relation && lane.leavesRows()))) {
-      return true;
-    }
-    if (!lanes.isEmpty() && lanes.stream().allMatch(lane -> lane.relation() != 0)) {
-      return false;
-    }
-    // A closed lane may count an earlier table's rows, which only the relation tells apart.
-    boolean isClosed = lanes.stream().anyMatch(LaneProgress::closed);
-    // A lane that never started has only handed on the rows of the one before it.
-    return lastReports(table, lane -> lane.relation() != 0 || !lane.leavesRows()).stream()
-        .filter(LeftRows::hasEndedWithRows)
-        .anyMatch(lane -> isClosed ? lane.relation() == relation : lane.relation() != 0);
+  /** Those of the name's ended lanes in this topic, and then those of its present ones. */
+  private List<LaneProgress> reports(TableRecord name, String topic) {
+    return Stream.concat(
+            endings(name.name()).stream(),
+            name.placements().stream().flatMap(table -> progress.lanes(table).stream()))
+        .filter(lane -> lane.placement().topic().equals(topic))
+        .toList();
   }
 
   /** By lane, the latest of this name in this topic. */
   private Collection<LaneProgress> lastReports(Placement table) {
-    return lastReports(table, _ -> true);
+    return latest(
+        endings(table.table()).stream()
+            .filter(lane -> lane.placement().topic().equals(table.topic())));
   }
 
-  private Collection<LaneProgress> lastReports(Placement table, Predicate<LaneProgress> counts) {
+  private static Collection<LaneProgress> latest(Stream<LaneProgress> reports) {
+    Map<Integer, LaneProgress> latest = new TreeMap<>();
+    // A lane that a mark has made after a lost history has no seq, and says nothing of the rows.
+    reports
+        .sorted(Comparator.comparingLong(LaneProgress::seq))
+        .forEachOrdered(lane -> latest.put(lane.lane(), lane));
+    return latest.values();
+  }
+
+  private List<LaneProgress> endings(TableName name) {
     if (endings == null) {
       endings =
           placements.endings().stream()
               .flatMap(ending -> ending.lanes().stream())
               .collect(Collectors.groupingBy(lane -> lane.placement().table()));
     }
-    Map<Integer, LaneProgress> latest = new TreeMap<>();
-    endings.getOrDefault(table.table(), List.of()).stream()
-        .filter(lane -> lane.placement().topic().equals(table.topic()))
-        .filter(counts)
-        // A lane that a retire mark has made after a lost history ends with no seq, and no rows.
-        .sorted(Comparator.comparingLong(LaneProgress::seq))
-        .forEachOrdered(lane -> latest.put(lane.lane(), lane));
-    return latest.values();
+    return endings.getOrDefault(name, List.of());
   }
 }

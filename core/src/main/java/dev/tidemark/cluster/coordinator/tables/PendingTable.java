@@ -41,4 +41,15 @@ record PendingTable(
   static long basis(List<LaneProgress> lanes) {
     return lanes.stream().mapToLong(LaneProgress::generation).max().orElse(0);
   }
+
+  /**
+   * Whether other partitions wait for the rows that its name has left to go. Its start copies
+   * nothing: it fails until an operator asks, and then deletes those rows. So it waits for none.
+   */
+  boolean holdsUpSuspects() {
+    return record.hasSuspectsInItsTopic()
+        && (lanes.isEmpty()
+            ? record.tombstone() != null && !record.tombstone().leftRows().isEmpty()
+            : lanes.stream().anyMatch(lane -> lane.closed() || lane.owesOldKeys()));
+  }
 }

@@ -16,6 +16,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.TableRecord.Admission;
+import dev.tidemark.model.table.TableRecord.Suspects;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.SourceException;
@@ -117,9 +118,7 @@ final class Placements {
   List<TableRecord> lastStartedWith(long relation) {
     return started.getOrDefault(relation, Set.of()).stream()
         .map(records::get)
-        .filter(one ->
-            one.admission() != null
-                && one.admission().possibleRelations().anyMatch(id -> id == relation))
+        .filter(one -> one.possibleOwners().anyMatch(id -> id == relation))
         .toList();
   }
 
@@ -136,10 +135,35 @@ final class Placements {
           && last != null
           && last.relation() == 0
           && record.placement().tie() != null) {
-        revised.add(record.with(last.of(table.relation(), table.attachment())));
+        Suspects itself = new Suspects(record.placement().topic(), List.of(table.relation()));
+        revised.add(
+            record
+                .with(last.of(table.relation(), table.attachment()))
+                .suspecting(requireNonNullElse(record.suspects(), itself)));
       }
     }
     offer(revised);
+  }
+
+  /** A table that is copied into the topic where its name had left rows has taken those back. */
+  void clearSuspects(ProgressView progress) {
+    offer(
+        records().stream()
+            .filter(record -> hasTakenLeftRowsBack(record, progress))
+            .map(record -> record.suspecting(null))
+            .toList());
+  }
+
+  private static boolean hasTakenLeftRowsBack(TableRecord record, ProgressView progress) {
+    Admission admission = record.admission();
+    if (admission == null || admission.relation() == 0 || !record.hasSuspectsInItsTopic()) {
+      return false;
+    }
+    return progress.lanes(record.placement()).stream()
+            .filter(lane -> lane.relation() == admission.relation())
+            .filter(lane -> lane.state().hasCopy() || lane.state() == TableState.LIVE)
+            .count()
+        == record.placement().lanes();
   }
 
   List<ShardProgress> endings() {
@@ -286,13 +310,10 @@ final class Placements {
       throw new SourceException("the pipeline has been given more shards");
     }
     records.put(record.name(), record);
-    if (record.admission() != null) {
-      record
-          .admission()
-          .possibleRelations()
-          .forEach(relation ->
-              started.computeIfAbsent(relation, _ -> new TreeSet<>()).add(record.name()));
-    }
+    record
+        .possibleOwners()
+        .forEach(
+            relation -> started.computeIfAbsent(relation, _ -> new TreeSet<>()).add(record.name()));
     for (long relation : record.relations()) {
       names.computeIfAbsent(relation, _ -> new HashSet<>()).add(record.name());
       placed.put(record.name(), record.placement());

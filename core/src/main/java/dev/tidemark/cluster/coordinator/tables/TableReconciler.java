@@ -162,6 +162,7 @@ public final class TableReconciler implements AutoCloseable {
     placements.exhume(progress);
     placements.recognize(
         listed.stream().filter(table -> !included.containsKey(table.name())).toList());
+    placements.clearSuspects(progress);
     UpgradedLeaves.confirm(included.values(), placements, session);
 
     gateKeeper.step(listed, placements::isRouted, this::mayBeJudged, this::firstNames);

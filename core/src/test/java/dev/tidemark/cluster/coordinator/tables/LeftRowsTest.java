@@ -97,6 +97,24 @@ class LeftRowsTest {
     assertThat(looks()).filteredOn(Mark.Refuse.class::isInstance).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 3, true", "9, 3, false", "8, 0, false"})
+  void aPartitionThatANewEpochSuspectsStopsWhileTheRowsAreThere(
+      long suspect, int rows, boolean stops) {
+    leaveOut(rows);
+    world.endedLanes.addAll(world.lanes.remove(OLD));
+    TableRecord record = world.tables().get(OLD);
+    var suspects = new TableRecord.Suspects(record.placement().topic(), List.of(suspect));
+    world.write(
+        List.of(record.withoutRelations().suspecting(suspects).withVersion(record.version() + 1)));
+    list(RENAMED, 8);
+
+    assertThat(looks())
+        .filteredOn(mark -> mark.placement().table().equals(RENAMED))
+        .singleElement()
+        .isInstanceOf(stops ? Mark.Refuse.class : Mark.Start.class);
+  }
+
   @Test
   void aLeftOutPartitionWithNoRowsMayBeRenamed() {
     leaveOut(0);
