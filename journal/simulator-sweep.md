@@ -283,4 +283,5 @@ Each of those passed at its own commit with only the fixes applied, but for the 
 | 6226, 19512 | Needless stops, now in [the open bugs](../docs/open-bugs.md). |
 | 4290 | A table failed for lost records after its topic's records were deleted and Kafka was restored. It looks like the open bug of a retention and a restart, and was not traced to its end. |
 
-Two changes to the simulator are kept as patches, as neither was run over enough seeds to land: [undecodable commits in every seed](undecodable-commits-in-all-seeds.patch), with which 452, 3552, 4065, 4439 and 6226 fail, and [last reports with their commit](last-reports-with-their-commit.patch), which mends family seed 49791.
+One change to the simulator is kept as a patch, as it was not run over enough seeds to land: [undecodable commits in every seed](undecodable-commits-in-all-seeds.patch), with which 452, 3552, 4065, 4439 and 6226 fail.
+The simulator now stores a lane's last report with its commit, for want of which family seed 49791 had failed.

@@ -36,6 +36,7 @@ final class SimulatedSender {
   private final Delivery<Oracle.Sent> delivery;
   private final World.Bell changed;
   private final Deque<Runnable> turns = new ArrayDeque<>();
+  private final List<ShardProgress> lastReports = new ArrayList<>();
   private Turn open = new Turn();
   private boolean stopped;
 
@@ -67,6 +68,11 @@ final class SimulatedSender {
     }
   }
 
+  /** It is part of the next commit, so it stands even if the answer to that is lost. */
+  void writeLastReport(ShardProgress last) {
+    lastReports.add(last);
+  }
+
   private void flush() {
     Turn turn = open;
     turns.add(() -> delivery.deliver(turn));
@@ -81,6 +87,8 @@ final class SimulatedSender {
 
   void commit(Commit commit) {
     open.commit = commit;
+    open.endings = List.copyOf(lastReports);
+    lastReports.clear();
     flush();
   }
 
@@ -119,6 +127,7 @@ final class SimulatedSender {
   private final class Turn implements Delivery.Turn<Oracle.Sent> {
     private final List<Outlet.Item<Oracle.Sent>> records = new ArrayList<>();
     private Commit commit;
+    private List<ShardProgress> endings = List.of();
 
     @Override
     public boolean commits() {
@@ -146,12 +155,14 @@ final class SimulatedSender {
 
       ShardProgress progress =
           commit.progress() == null ? null : delivery.correct(commit.progress());
-      return committer.end(
+      committer.end(
           offsets,
           Slice.of(commit.place()),
           commit.state() == null ? null : Slice.of(commit.state()),
           progress == null ? null : new Tears.Report(() -> show(progress), () -> judge(progress)),
           false);
+      broker.judge.endings().addAll(endings);
+      return null;
     }
 
     private void show(ShardProgress progress) {

@@ -264,7 +264,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
     }
     afterNextCommit(() -> broker.describedSeq = Math.max(broker.describedSeq, seq));
     if (lane.lastReport() != null) {
-      afterNextCommit(() -> broker.judge.endings().add(lane.lastReport()));
+      sender.writeLastReport(lane.lastReport());
     }
   }
 
