@@ -10,6 +10,7 @@ import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import java.util.ArrayList;
@@ -65,17 +66,30 @@ public final class BlankShard {
       lanes.addAll(own.lanes());
       log.output().schema(lane, lanes.getLast().seq() + 1, own.pos());
     }
-    // A doubt must be in a report from the first, as the checkpoint may be lost again.
-    for (Debt debt : debts) {
-      if (debt.isDoubted() && (debt.last() == null || debt.last().settings() == null)) {
-        LaneProgress doubt = LaneProgress.ofDoubt(debt.capture().placement(), debt.index());
-        lanes.removeIf(lane -> lane.slot().equals(doubt.slot()) && !lane.doubted());
-        if (lanes.stream().noneMatch(lane -> lane.slot().equals(doubt.slot()))) {
-          lanes.add(doubt);
-        }
-      }
-    }
+    debts.forEach(debt -> report(debt, lanes));
     store(log, at, state, binding, last.blank(binding.epoch(), pos == 0 ? 0 : last.pos(), lanes));
+  }
+
+  /**
+   * Adds what no ending says of a debt. A command that is cut short or a checkpoint that is lost
+   * again leaves only this report to find the debt by.
+   */
+  private static void report(Debt debt, List<LaneProgress> lanes) {
+    Placement table = debt.capture().placement();
+    Placement.Slot slot = table.slot(debt.index());
+    LaneProgress last = debt.last();
+    LaneProgress owed;
+    if (debt.isDoubted() && (last == null || last.settings() == null)) {
+      lanes.removeIf(lane -> lane.slot().equals(slot) && !lane.doubted());
+      owed = LaneProgress.ofDoubt(table, debt.index());
+    } else if (last != null && last.inherited()) {
+      owed = last;
+    } else {
+      return;
+    }
+    if (lanes.stream().noneMatch(lane -> lane.slot().equals(slot))) {
+      lanes.add(owed);
+    }
   }
 
   /**
