@@ -12,7 +12,7 @@ final class CommitTimer {
   private boolean isTiming;
   private long usualMillis;
 
-  /** A checkpoint has been stored, which goes with its turn's last records. */
+  /** A turn's last records have been stored. */
   synchronized void stored(long nowNanos) {
     storedNanos = nowNanos;
     isTiming = true;

@@ -69,13 +69,11 @@ final class Commits {
               batch -> Checkpoints.writeState(batch, journalId, state))
           .whenStored(offset -> stateOffset = offset);
     }
-    pendingBatches
-        .add(
-            checkpoints,
-            place.length + 64L,
-            true,
-            batch -> Checkpoints.writePlace(batch, journalId, place))
-        .whenStored(_ -> timer.stored(System.nanoTime()));
+    pendingBatches.add(
+        checkpoints,
+        place.length + 64L,
+        true,
+        batch -> Checkpoints.writePlace(batch, journalId, place));
     if (progress != null) {
       report(progress, schemas);
     }
@@ -88,6 +86,11 @@ final class Commits {
       dueActions.forEach(Runnable::run);
       trimNow(due);
     });
+  }
+
+  /** Call when all of a commit's output is stored. */
+  void outputStored() {
+    timer.stored(System.nanoTime());
   }
 
   /** As {@link CommitTimer#usualMillis}. */

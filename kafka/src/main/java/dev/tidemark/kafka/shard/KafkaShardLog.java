@@ -132,7 +132,7 @@ public final class KafkaShardLog implements ShardLog {
               partition(Topic.CHECKPOINTS),
               partition(Topic.SCHEMAS),
               partition(Topic.PROGRESS),
-              (offsets, manifest) -> end(newCheckpoint(), offsets, manifest));
+              this::endOfTurn);
       bookkeeping.all().forEach(transaction::trust);
       sender =
           new Sender(
@@ -248,6 +248,11 @@ public final class KafkaShardLog implements ShardLog {
   private PendingBatch newCheckpoint() {
     return new PendingBatch(
         partition(Topic.CHECKPOINTS), clients.settings().compression(), clients.encoders());
+  }
+
+  private PendingBatch endOfTurn(Offsets offsets, Manifest manifest) {
+    commits.outputStored();
+    return end(newCheckpoint(), offsets, manifest);
   }
 
   private PendingBatch placeAgain(Checkpoints.Found last, Offsets offsets) {

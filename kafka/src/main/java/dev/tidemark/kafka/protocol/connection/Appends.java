@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -22,8 +23,6 @@ import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes batches to some partitions, and waits until all in-sync replicas have them. A batch that a
  * topic refuses is sent in parts, until they pass or one record is to blame.
+ *
+ * <p>A leader gets its next request as soon as it has answered the last, whatever the others do. A
+ * partition is in one request at a time, with one batch, so that a retry cannot reorder anything.
+ * Once a call has thrown, requests may be under way, and the client is of no more use.
  */
 public final class Appends {
   /** Far below the 100 MB that a stock broker takes. A larger batch travels alone. */
@@ -47,6 +50,20 @@ public final class Appends {
   private final BrokerClient brokerClient;
   private final @Nullable String transactionalId;
   private final Runnable recreateTopics;
+  private final Calls calls;
+
+  /** The writes that are neither done nor in a request. */
+  private final Map<TopicPartition, PartitionWrite> waiting = new LinkedHashMap<>();
+
+  private final Map<Node, Request> underWay = new HashMap<>();
+
+  /** The writes that have been begun, until their outcomes are taken. */
+  private final Map<TopicPartition, PartitionWrite> begun = new LinkedHashMap<>();
+
+  private Retries retries;
+
+  /** An error that may pass. No request leaves until it has been waited out. */
+  private Errors passing = Errors.NONE;
 
   /** Without a producer id, a batch whose answer was lost may be stored twice. */
   public Appends(
@@ -54,6 +71,8 @@ public final class Appends {
     this.brokerClient = brokerClient;
     this.transactionalId = transactionalId;
     this.recreateTopics = recreateTopics;
+    calls = brokerClient.calls();
+    retries = newRetries();
   }
 
   /**
@@ -62,113 +81,185 @@ public final class Appends {
    * @throws RefusedWriteException if trying again would not help
    */
   public Map<TopicPartition, Long> append(Map<TopicPartition, MemoryRecords> batches) {
-    Map<TopicPartition, Deque<MemoryRecords>> queues = new LinkedHashMap<>();
-    batches.forEach((partition, batch) -> queues.put(partition, new ArrayDeque<>(List.of(batch))));
-    Map<TopicPartition, Long> offsets = new HashMap<>();
-    offer(queues, (_, _) -> {})
-        .forEach((partition, outcome) -> offsets.put(partition, outcome.orThrow().offset()));
-    return offsets;
+    batches.forEach(this::begin);
+    finish();
+    return takeOffsets();
   }
 
   /**
-   * Empties the queues, in rounds of one batch for each partition, so that a retry cannot reorder
-   * anything. A refusal ends only its own partition's write.
+   * Empties the queues. A refusal ends only its own partition's write.
    *
    * @param listener hears of a partition's records, in order, once they are replicated
    */
   public Map<TopicPartition, Outcome> offer(
       Map<TopicPartition, Deque<MemoryRecords>> queues,
       BiConsumer<TopicPartition, Written> listener) {
-    List<PartitionWrite> all = new ArrayList<>();
     queues.forEach(
-        (at, queue) -> all.add(new PartitionWrite(at, queue, part -> listener.accept(at, part))));
-    List<PartitionWrite> left = new ArrayList<>(all);
-    Retries retries = brokerClient.retries("write to Kafka").ifTopicIsMissing(recreateTopics);
-    while (!left.isEmpty()) {
-      // These go first, so that all partitions share one wait for their replicas.
-      List<PartitionWrite> quick = left.stream().filter(write -> !write.needsReplicas()).toList();
-      Errors error =
-          quick.isEmpty() ? round(left, ALL_REPLICAS, retries) : round(quick, LEADER, retries);
-      left.removeIf(PartitionWrite::isDone);
-      if (error != Errors.NONE) {
-        retries.failed(error);
-      }
-    }
-    Map<TopicPartition, Outcome> outcomes = new LinkedHashMap<>();
-    all.forEach(write -> outcomes.put(write.partition(), write.outcome()));
-    return outcomes;
+        (at, queue) -> begin(new PartitionWrite(at, queue, part -> listener.accept(at, part))));
+    finish();
+    return takeOutcomes();
   }
 
   /** As {@link #append}, with no producer id, so a batch may be stored twice. */
   public Map<TopicPartition, Long> appendUnnumbered(Map<TopicPartition, EncodedBatch> batches) {
-    Map<TopicPartition, MemoryRecords> sealed = new LinkedHashMap<>();
-    batches.forEach((partition, batch) -> sealed.put(partition, batch.seal()));
-    return append(sealed);
+    batches.forEach((partition, batch) -> begin(partition, batch.seal()));
+    finish();
+    return takeOffsets();
   }
 
-  /** Sends one request to each leader, and returns an error that may pass, if there was one. */
-  private Errors round(List<PartitionWrite> writes, short acks, Retries retries) {
-    Errors passing = Errors.NONE;
-    Map<TopicPartition, PartitionWrite> byPartition = new HashMap<>();
-    writes.forEach(write -> byPartition.put(write.partition(), write));
-    Map<TopicPartition, Node> leaders = brokerClient.leaders(byPartition.keySet());
-    Map<Node, Request> requests = new HashMap<>();
-    Map<Node, OptionalInt> limits = new HashMap<>();
-    for (PartitionWrite write : writes) {
+  /** Those of these partitions that have no write yet, and whose leaders have no request. */
+  public List<TopicPartition> freeAmong(Set<TopicPartition> partitions) {
+    Map<TopicPartition, Node> leaders = brokerClient.leaders(partitions);
+    return partitions.stream()
+        .filter(one -> !begun.containsKey(one) && !underWay.containsKey(leaders.get(one)))
+        .toList();
+  }
+
+  /**
+   * Begins to write these batches to {@link #freeAmong free} partitions. Returns as {@link #append}
+   * does for the writes that have ended, once there is one or the wait is over. After an error it
+   * finishes all.
+   */
+  public Map<TopicPartition, Long> advance(
+      Map<TopicPartition, MemoryRecords> batches, long waitMillis) {
+    batches.forEach(this::begin);
+    if (calls.isEmpty()) {
+      retries = newRetries();
+    }
+    send();
+    receive(waitMillis);
+    if (passing != Errors.NONE) {
+      finish();
+    }
+    return takeOffsets();
+  }
+
+  private void begin(TopicPartition partition, MemoryRecords batch) {
+    begin(new PartitionWrite(partition, new ArrayDeque<>(List.of(batch)), _ -> {}));
+  }
+
+  private void begin(PartitionWrite write) {
+    begun.put(write.partition(), write);
+    waiting.put(write.partition(), write);
+  }
+
+  private void finish() {
+    while (!waiting.isEmpty() || !calls.isEmpty()) {
+      if (passing != Errors.NONE && calls.isEmpty()) {
+        retries.failed(passing);
+        passing = Errors.NONE;
+      }
+      if (passing == Errors.NONE) {
+        send();
+      }
+      receive(Long.MAX_VALUE);
+    }
+  }
+
+  private Retries newRetries() {
+    return brokerClient.retries("write to Kafka").ifTopicIsMissing(recreateTopics);
+  }
+
+  private Map<TopicPartition, Outcome> takeOutcomes() {
+    Map<TopicPartition, Outcome> outcomes = new LinkedHashMap<>();
+    begun.values().stream()
+        .filter(PartitionWrite::isDone)
+        .forEach(write -> outcomes.put(write.partition(), write.outcome()));
+    begun.keySet().removeAll(outcomes.keySet());
+    return outcomes;
+  }
+
+  private Map<TopicPartition, Long> takeOffsets() {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    takeOutcomes()
+        .forEach((partition, outcome) -> offsets.put(partition, outcome.orThrow().offset()));
+    return offsets;
+  }
+
+  /** Starts a request to each leader that has none, and has batches waiting. */
+  private void send() {
+    Map<TopicPartition, Node> leaders = brokerClient.leaders(waiting.keySet());
+    Map<Node, List<PartitionWrite>> byLeader = new HashMap<>();
+    for (PartitionWrite write : waiting.values()) {
       Node leader = leaders.get(write.partition());
-      OptionalInt limit =
-          leader == null
-              ? OptionalInt.empty()
-              : limits.computeIfAbsent(leader, brokerClient.sizeLimits()::requestBytes);
-      if (leader == null || limit.isEmpty()) {
-        Errors error =
-            leader == null ? brokerClient.absence(write.partition()) : Errors.NETWORK_EXCEPTION;
-        passing = passes(write, error) ? error : passing;
-      } else if (write.fit(limit.getAsInt())) {
-        requests.computeIfAbsent(leader, _ -> new Request(limit.getAsInt())).offer(write);
+      if (leader == null) {
+        failed(write, brokerClient.absence(write.partition()));
+      } else if (!underWay.containsKey(leader)) {
+        byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(write);
       }
     }
-    Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
-    requests.forEach(
-        (leader, one) -> builders.put(leader, request(one.batches, transactionalId, acks)));
-    Map<Node, AbstractResponse> answers = brokerClient.call(builders);
-    for (AbstractResponse answer : answers.values()) {
-      for (var topic : ((ProduceResponse) answer).data().responses()) {
-        for (var result : topic.partitionResponses()) {
-          PartitionWrite write =
-              requireNonNull(byPartition.get(new TopicPartition(topic.name(), result.index())));
-          Errors error = Errors.forCode(result.errorCode());
-          if (error == Errors.NONE) {
-            write.stored(
-                brokerClient.topicId(topic.name()), result.baseOffset(), acks == ALL_REPLICAS);
-            retries.progressed();
+    byLeader.forEach(this::send);
+    waiting.values().removeIf(PartitionWrite::isDone);
+  }
+
+  private void send(Node leader, List<PartitionWrite> writes) {
+    OptionalInt limit = brokerClient.sizeLimits().requestBytes(leader);
+    if (limit.isEmpty()) {
+      passing = Errors.NETWORK_EXCEPTION;
+      return;
+    }
+    List<PartitionWrite> fit = writes.stream().filter(one -> one.fit(limit.getAsInt())).toList();
+    // These go first, so that all of a leader's partitions share one wait for their replicas.
+    List<PartitionWrite> quick = fit.stream().filter(one -> !one.needsReplicas()).toList();
+    Request request = new Request(limit.getAsInt(), quick.isEmpty() ? ALL_REPLICAS : LEADER);
+    Map<TopicPartition, MemoryRecords> batches = new LinkedHashMap<>();
+    for (PartitionWrite write : quick.isEmpty() ? fit : quick) {
+      if (request.takes(write)) {
+        batches.put(write.partition(), write.next());
+        waiting.remove(write.partition());
+      }
+    }
+    if (!batches.isEmpty()) {
+      underWay.put(leader, request);
+      calls.start(leader, request(batches, transactionalId, request.acks));
+    }
+  }
+
+  private void receive(long waitMillis) {
+    calls
+        .awaitAny(waitMillis)
+        .forEach((leader, answer) -> {
+          Request request = requireNonNull(underWay.remove(leader));
+          if (answer.isPresent()) {
+            brokerClient.sizeLimits().answered(leader);
+            take((ProduceResponse) answer.get(), request);
           } else {
-            if (!Retries.passes(error)) {
-              write.rejected();
-            }
-            passing = passes(write, error) ? error : passing;
+            brokerClient.sizeLimits().unanswered(leader, request.bytes);
+            passing = Errors.NETWORK_EXCEPTION;
           }
+          request.writes.values().removeIf(PartitionWrite::isDone);
+          waiting.putAll(request.writes);
+        });
+  }
+
+  private void take(ProduceResponse answer, Request request) {
+    for (var topic : answer.data().responses()) {
+      for (var result : topic.partitionResponses()) {
+        PartitionWrite write =
+            requireNonNull(request.writes.get(new TopicPartition(topic.name(), result.index())));
+        Errors error = Errors.forCode(result.errorCode());
+        if (error == Errors.NONE) {
+          write.stored(
+              brokerClient.topicId(topic.name()),
+              result.baseOffset(),
+              request.acks == ALL_REPLICAS);
+          retries.progressed();
+        } else {
+          if (!Retries.passes(error)) {
+            write.rejected();
+          }
+          failed(write, error);
         }
       }
     }
-    requests.forEach((leader, request) -> {
-      if (answers.containsKey(leader)) {
-        brokerClient.sizeLimits().answered(leader);
-      } else {
-        brokerClient.sizeLimits().unanswered(leader, request.bytes);
-      }
-    });
-    return answers.size() < requests.size() ? Errors.NETWORK_EXCEPTION : passing;
   }
 
-  /** Deals with an error that does not pass. */
-  private boolean passes(PartitionWrite write, Errors error) {
+  private void failed(PartitionWrite write, Errors error) {
     if (Retries.passes(error)) {
-      return true;
+      passing = passing == Errors.NETWORK_EXCEPTION ? passing : error;
     } else if (!write.handles(error)) {
       throw brokerClient.retries("write to " + write.partition()).fatal(error);
     }
-    return false;
   }
 
   static ProduceRequest.Builder request(
@@ -204,24 +295,28 @@ public final class Appends {
   }
 
   private static final class Request {
-    private final Map<TopicPartition, MemoryRecords> batches = new LinkedHashMap<>();
+    private final Map<TopicPartition, PartitionWrite> writes = new LinkedHashMap<>();
     private final int roomBytes;
+    private final short acks;
     private long bytes;
 
-    Request(int limitBytes) {
+    Request(int limitBytes, short acks) {
       roomBytes = Math.min(limitBytes, REQUEST_BYTES);
+      this.acks = acks;
     }
 
-    void offer(PartitionWrite write) {
+    /** Adds the write's next batch, if there is room. */
+    boolean takes(PartitionWrite write) {
       TopicPartition partition = write.partition();
-      MemoryRecords batch = write.next();
-      long addedBytes = (long) batch.sizeInBytes() + partition.topic().length() + ENTRY_BYTES;
+      long addedBytes =
+          (long) write.next().sizeInBytes() + partition.topic().length() + ENTRY_BYTES;
       if (bytes > 0 && bytes + addedBytes > roomBytes) {
-        return;
+        return false;
       }
       bytes += addedBytes;
       write.sent();
-      batches.put(partition, batch);
+      writes.put(partition, write);
+      return true;
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.tidemark.kafka.protocol.connection;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.kafka.common.PipelineException;
 import java.io.IOException;
 import java.util.Collection;
@@ -14,9 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
-import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
@@ -39,14 +35,10 @@ import org.jspecify.annotations.Nullable;
  * own network client does the connecting, security and version checks. An interrupt ends any wait.
  */
 public final class BrokerClient implements AutoCloseable {
-  private static final int POLL_MILLIS = 100;
-  private static final int DOUBT_MILLIS = 500;
+  static final int POLL_MILLIS = 100;
 
   /** Long enough to pass over two silent addresses. */
   private static final int FIND_MILLIS = 8000;
-
-  /** A write that only waited for a lost broker's replicas is answered within this. */
-  private static final int GRACE_MILLIS = 250;
 
   /** The {@code metadata.version} of Kafka 4.0. */
   private static final short KAFKA_4 = 25;
@@ -245,63 +237,20 @@ public final class BrokerClient implements AutoCloseable {
 
   /** Asks these brokers side by side. One that gives no answer is left out of the result. */
   public Map<Node, AbstractResponse> call(Map<Node, AbstractRequest.Builder<?>> requests) {
+    Calls calls = calls();
+    requests.forEach(calls::start);
     Map<Node, AbstractResponse> answers = new HashMap<>();
-    Map<Node, ClientResponse> ended = new HashMap<>();
-    Map<Node, AbstractRequest.Builder<?>> unsent = new HashMap<>(requests);
-    long startedAt = now();
-    long connectBy = startedAt + requestTimeoutMillis;
-    long doubtAt = startedAt + DOUBT_MILLIS;
-    long giveUpAt = Long.MAX_VALUE;
-    int version = metadata.updateVersion();
-    used.addAll(requests.keySet());
-    // A request to a living broker may be waiting for one that it has sent to a dead one.
-    List<Node> involved =
-        Stream.concat(metadata.fetch().nodes().stream(), requests.keySet().stream()).toList();
-    int sent = 0;
-    while (true) {
-      for (Node broker : List.copyOf(unsent.keySet())) {
-        long now = now();
-        if (client.ready(broker, now)) {
-          client.send(
-              client.newClientRequest(
-                  broker.idString(),
-                  requireNonNull(unsent.remove(broker)),
-                  now,
-                  true,
-                  requestTimeoutMillis,
-                  response -> ended.put(broker, response)),
-              now);
-          sent++;
-        } else if (client.connectionFailed(broker) || now > connectBy) {
-          NetworkClientUtils.maybeThrowAuthFailure(client, broker);
-          unsent.remove(broker);
-        }
-      }
-      if (unsent.isEmpty() && ended.size() == sent) {
-        break;
-      }
-      if (now() > doubtAt) {
-        doubtAt = now() + DOUBT_MILLIS;
-        brokerMonitor.watch(now());
-        metadata.requestUpdate(false);
-      }
-      if (metadata.updateVersion() != version && involved.stream().anyMatch(metadata::isDropped)) {
-        giveUpAt = Math.min(giveUpAt, Math.max(now() + GRACE_MILLIS, startedAt + DOUBT_MILLIS));
-      }
-      if (now() > giveUpAt) {
-        requests.keySet().forEach(broker -> client.disconnect(broker.idString()));
-      }
-      poll(POLL_MILLIS);
+    while (!calls.isEmpty()) {
+      calls
+          .awaitAny(Long.MAX_VALUE)
+          .forEach((broker, answer) -> answer.ifPresent(body -> answers.put(broker, body)));
     }
-    ended.forEach((broker, response) -> {
-      if (response.versionMismatch() != null) {
-        throw response.versionMismatch();
-      }
-      if (response.hasResponse()) {
-        answers.put(broker, response.responseBody());
-      }
-    });
     return answers;
+  }
+
+  /** For requests that do not wait for one another. Other calls queue behind them. */
+  Calls calls() {
+    return new Calls(client, metadata, brokerMonitor, requestTimeoutMillis, this::poll, used::add);
   }
 
   /** Whether Kafka has given up a broker that this client has used. Asks it afresh. */
