@@ -43,10 +43,7 @@ public final class Retries {
 
   /** Returns when it is time to try again, or throws. */
   public void failed(Errors error) {
-    long waitedMillis = Time.SYSTEM.hiResClockMs() - startMillis;
-    if (!passes(error) || waitedMillis > patienceMillis) {
-      throw fatal(error);
-    }
+    long waitedMillis = requirePatience(error);
     Runnable action = recreate;
     if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION
         && waitedMillis > MISSING_MILLIS
@@ -59,6 +56,15 @@ public final class Retries {
     if (error != Errors.CONCURRENT_TRANSACTIONS) {
       brokerClient.refresh();
     }
+  }
+
+  /** Throws as {@link #failed} does, and otherwise returns at once, with the time so far. */
+  public long requirePatience(Errors error) {
+    long waitedMillis = Time.SYSTEM.hiResClockMs() - startMillis;
+    if (!passes(error) || waitedMillis > patienceMillis) {
+      throw fatal(error);
+    }
+    return waitedMillis;
   }
 
   /** When one partition of a request is refused, the others say that they were not attempted. */

@@ -60,6 +60,14 @@ public final class Transactions {
   private static final Duration SHORT_RUN = Duration.ofMinutes(1);
   private static final long MAX_MARKER_MILLIS = 20;
   private static final long MAX_LOOK_MILLIS = 50;
+
+  /** The pause between two looks at a commit is this part of its age, so it adds little to that. */
+  private static final int LOOK_PART = 24;
+
+  /** A look at many partitions loads the brokers, so the pause is longer then. */
+  private static final int PARTITIONS_PER_LOOK_MILLI = 32;
+
+  private static final long OVERDUE_LOOK_NANOS = Duration.ofMillis(250).toNanos();
   private static final int STUCK_LOOKS = 3;
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
 
@@ -82,15 +90,10 @@ public final class Transactions {
   private boolean lastWasCommit;
 
   private int overdueLooks;
+  private long overdueLookNanos = System.nanoTime();
 
   /** How long markers have lately taken. Asking for them sooner only loads the brokers. */
   private long markerMillis;
-
-  /**
-   * The least time between two looks at a commit. Its markers and its completion are replicated
-   * writes as its request was, so this is a part of what that took.
-   */
-  private long lookMillis;
 
   /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
   public Transactions(
@@ -208,9 +211,9 @@ public final class Transactions {
         unsettled.putAll(ends);
         committedIn = Set.copyOf(ends.keySet());
         committedNanos = System.nanoTime();
-        lookMillis = Math.min(MAX_LOOK_MILLIS, (committedNanos - askedNanos) / 6_000_000);
         lastWasCommit = true;
         overdueLooks = 0;
+        overdueLookNanos = committedNanos + OVERDUE_NANOS;
         joined.clear();
       } else {
         own.coordinator().failed(error, retries);
@@ -226,10 +229,12 @@ public final class Transactions {
     settle();
     Retries retries = brokerClient.retries("complete a commit for " + id());
     while (isCompleting()) {
-      brokerClient.pause(lookMillis);
-      retries.failed(Errors.CONCURRENT_TRANSACTIONS);
-      if (isStuck()) {
-        changeOver(Set.of());
+      pauseBetweenLooks(retries);
+      if (isOverdueLookDue()) {
+        requireNoAbort();
+        if (isStuck()) {
+          changeOver(Set.of());
+        }
       }
     }
     // It may have been stuck meanwhile, and passed over by a successor.
@@ -241,9 +246,8 @@ public final class Transactions {
   /** Returns once the last commit's markers are replicated wherever it has records. */
   void settle() {
     Retries retries = brokerClient.retries("complete a commit for " + id());
-    long startNanos = System.nanoTime();
     if (!unsettled.isEmpty()) {
-      brokerClient.pause(markerMillis - (startNanos - committedNanos) / 1_000_000);
+      brokerClient.pause(markerMillis - (System.nanoTime() - committedNanos) / 1_000_000);
       markerMillis = markerMillis * 3 / 4;
     }
     while (!unsettled.isEmpty()) {
@@ -253,13 +257,27 @@ public final class Transactions {
       if (!unsettled.isEmpty()) {
         markerMillis =
             Math.min(MAX_MARKER_MILLIS, (System.nanoTime() - committedNanos) / 1_000_000);
-        brokerClient.pause(lookMillis);
-        retries.failed(Errors.CONCURRENT_TRANSACTIONS);
-        if (System.nanoTime() - startNanos > OVERDUE_NANOS) {
+        pauseBetweenLooks(retries);
+        if (isOverdueLookDue()) {
           settleOverdue();
         }
       }
     }
+  }
+
+  private void pauseBetweenLooks(Retries retries) {
+    long waitedMillis = retries.requirePatience(Errors.CONCURRENT_TRANSACTIONS);
+    long millis = Math.max(waitedMillis / LOOK_PART, unsettled.size() / PARTITIONS_PER_LOOK_MILLI);
+    brokerClient.pause(Math.clamp(millis, 1, MAX_LOOK_MILLIS));
+  }
+
+  /** A look for the cause of a wait takes several requests, so it is made only now and then. */
+  private boolean isOverdueLookDue() {
+    boolean isDue = System.nanoTime() - overdueLookNanos > 0;
+    if (isDue) {
+      overdueLookNanos = System.nanoTime() + OVERDUE_LOOK_NANOS;
+    }
+    return isDue;
   }
 
   /** What is still open after the coordinator has sent all its markers will get none. */
@@ -269,7 +287,10 @@ public final class Transactions {
         throw new PipelineException("Kafka lost part of a commit for " + id());
       }
       unsettled.clear();
-    } else if (isStuck()) {
+      return;
+    }
+    requireNoAbort();
+    if (isStuck()) {
       changeOver(leftOpen());
     } else {
       brokerClient.refresh();
@@ -283,11 +304,7 @@ public final class Transactions {
   }
 
   private boolean isCompleting() {
-    boolean isCompleting = TransactionCoordinator.isCompleting(own.coordinator().presentState());
-    if (isCompleting && System.nanoTime() - committedNanos > OVERDUE_NANOS) {
-      requireNoAbort();
-    }
-    return isCompleting;
+    return TransactionCoordinator.isCompleting(own.coordinator().presentState());
   }
 
   /** A commit never completes where a former coordinator has aborted it. */
