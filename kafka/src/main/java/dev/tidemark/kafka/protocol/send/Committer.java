@@ -67,6 +67,11 @@ public record Committer(
   }
 
   @Override
+  public boolean isInLastStep() {
+    return transaction.isCompleting();
+  }
+
+  @Override
   public void close() {
     transaction.close();
   }

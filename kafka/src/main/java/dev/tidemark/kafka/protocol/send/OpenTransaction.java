@@ -7,7 +7,9 @@ import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Destinations;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.protocol.connection.Outcome;
+import dev.tidemark.kafka.protocol.send.StepTimes.Step;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
@@ -22,7 +24,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +55,19 @@ public final class OpenTransaction implements AutoCloseable {
   private final Upkeep upkeep;
   private final Elections elections;
   private final Intents intents;
+  private final StepTimes times = new StepTimes();
   private final Map<TopicPartition, Long> ends = new HashMap<>();
   private final Set<TopicPartition> vetted = new HashSet<>();
   private final Map<Destination, Manifest.Part> parts = new HashMap<>();
 
   /** Where this owner's records end, in whichever transaction. */
   private final Map<TopicPartition, Long> reached = new HashMap<>();
+
+  private final ExecutorService encoder =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("small-batches").daemon().factory());
+
+  private boolean hasManifest;
+  private volatile boolean isCompleting;
 
   /** Takes over the client, which is that of the transactions, and the intents. */
   public OpenTransaction(
@@ -81,13 +94,13 @@ public final class OpenTransaction implements AutoCloseable {
       Map<TopicPartition, Deque<PendingBatch>> queues,
       Set<TopicPartition> later,
       LongConsumer release) {
+    times.ended(Step.IDLE);
     Map<TopicPartition, Outcome> outcomes = new HashMap<>();
     Set<TopicPartition> fresh = new HashSet<>(queues.keySet());
     fresh.removeAll(vetted);
     mend(fresh);
     vetted.addAll(fresh);
-    intents
-        .during(queues.keySet(), () -> join(queues.keySet(), later))
+    whileEncoding(queues, () -> intents.during(queues.keySet(), () -> join(queues.keySet(), later)))
         .forEach((partition, why) ->
             outcomes.put(
                 partition,
@@ -98,6 +111,7 @@ public final class OpenTransaction implements AutoCloseable {
     var appends = new Appends(brokerClient, transactions.id(), upkeep::recreate);
     Map<TopicPartition, Outcome> sent =
         Writes.store(queues, transactions::number, appends, release);
+    times.ended(hasManifest ? Step.OFFSETS : Step.RECORDS);
     requireFit(
         sent.keySet().stream()
             .filter(at -> !fresh.contains(at) && requireNonNull(sent.get(at)).offset() == 0)
@@ -142,6 +156,7 @@ public final class OpenTransaction implements AutoCloseable {
 
   /** Lists what has been stored, and these batches, which are to be stored last. */
   public Manifest manifest(Map<TopicPartition, Deque<PendingBatch>> coming, boolean finishes) {
+    hasManifest = true;
     // The producer can change as a transaction opens.
     var _ = join(Set.of(), coming.keySet());
     SortedMap<Destination, Manifest.Part> all = new TreeMap<>(parts);
@@ -170,12 +185,24 @@ public final class OpenTransaction implements AutoCloseable {
    */
   void commit(List<Runnable> actions) {
     transactions.commit(ends);
+    times.ended(Step.REQUEST);
     transactions.settle();
+    times.ended(Step.MARKERS);
+    isCompleting = true;
     // Before the next turn is taken, so that it carries what arrives meanwhile.
     intents.committed(ends.keySet(), transactions::awaitCompletion);
+    isCompleting = false;
+    times.ended(Step.COMPLETION);
+    times.committed(transactions.id(), ends.size());
     actions.forEach(Runnable::run);
     ends.clear();
     parts.clear();
+    hasManifest = false;
+  }
+
+  /** Whether a commit is in its last step. For any thread. */
+  boolean isCompleting() {
+    return isCompleting;
   }
 
   /** Commits this and nothing else, and returns where it is. Call it only before the first turn. */
@@ -194,8 +221,21 @@ public final class OpenTransaction implements AutoCloseable {
 
   @Override
   public void close() {
+    encoder.shutdownNow();
     intents.close();
     brokerClient.close();
+  }
+
+  /** The encoders take the large batches. Small ones would wait there behind other shards'. */
+  private <T> T whileEncoding(Map<TopicPartition, Deque<PendingBatch>> queues, Supplier<T> step) {
+    List<PendingBatch> batches = queues.values().stream().flatMap(Deque::stream).toList();
+    batches.forEach(PendingBatch::encodeAhead);
+    var encoded = CompletableFuture.runAsync(() -> batches.forEach(PendingBatch::batch), encoder);
+    T result = step.get();
+    times.ended(Step.JOIN);
+    Futures.await("write to Kafka", encoded);
+    times.ended(Step.ENCODING);
+    return result;
   }
 
   /** Where the commit's marker will go, in a partition that has joined and taken no record. */

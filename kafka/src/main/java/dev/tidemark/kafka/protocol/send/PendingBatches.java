@@ -33,6 +33,11 @@ public final class PendingBatches {
       return false;
     }
 
+    /** Whether a turn that has taken at least so long is about to end. */
+    default boolean isEndingATurnOf(long millis) {
+      return false;
+    }
+
     default void awaitRoom() {}
 
     void write(Collection<PendingBatch> pendingBatches);
@@ -78,13 +83,17 @@ public final class PendingBatches {
   /**
    * A hand-over cuts a batch short, and a commit costs as much CPU as a megabyte of rows. A
    * broker's work goes by batches and not by records, so output to many partitions must gather for
-   * longer.
+   * longer. A long turn of the sender has spaced the commits already, and what misses the next
+   * would wait for as long again.
    */
   public int commitGapMillis() {
     if (sender.hasBacklog()) {
       return LONGEST_GAP_MILLIS;
     }
     int byBytes = (int) Math.min(recentBytes / BYTES_PER_GAP_MILLI, BULK_GAP_MILLIS);
+    if (sender.isEndingATurnOf(LONGEST_GAP_MILLIS)) {
+      return byBytes;
+    }
     return Math.clamp(
         (long) (open.size() - 1) * GAP_MICROS_PER_PARTITION / 1000, byBytes, LONGEST_GAP_MILLIS);
   }

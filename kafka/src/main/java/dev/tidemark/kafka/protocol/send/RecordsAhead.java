@@ -104,6 +104,11 @@ public final class RecordsAhead implements PendingBatches.Outlet {
   }
 
   @Override
+  public boolean isEndingATurnOf(long millis) {
+    return sender.isEndingATurnOf(millis);
+  }
+
+  @Override
   public void awaitRoom() {
     sender.awaitRoom();
   }

@@ -57,6 +57,11 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
 
     default void resume() {}
 
+    /** Whether the turn is about to end. For any thread. */
+    default boolean isInLastStep() {
+      return false;
+    }
+
     @Override
     void close();
   }
@@ -74,6 +79,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   private final Thread thread;
   private final Deque<Job> jobs = new ArrayDeque<>();
 
+  private volatile long turnStartNanos;
   private volatile long lastCommitMillis;
   private long heldBytes;
   private @Nullable Throwable failure;
@@ -141,6 +147,11 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     return holds(2 * buffers.batchBytes());
   }
 
+  @Override
+  public boolean isEndingATurnOf(long millis) {
+    return worker.isInLastStep() && System.nanoTime() - turnStartNanos >= millis * 1_000_000;
+  }
+
   /** Whether it holds this much, or as much as it may. */
   public synchronized boolean holds(long bytes) {
     return heldBytes >= bytes || !buffers.hasRoom(heldBytes);
@@ -198,10 +209,10 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   }
 
   private void work(Turn turn) {
-    long startNanos = System.nanoTime();
+    turnStartNanos = System.nanoTime();
     worker.work(turn);
     if (turn.commits()) {
-      lastCommitMillis = (System.nanoTime() - startNanos) / 1_000_000;
+      lastCommitMillis = (System.nanoTime() - turnStartNanos) / 1_000_000;
     }
   }
 

@@ -16,6 +16,7 @@ class PendingBatchesTest implements PendingBatches.Outlet {
       new PendingBatches(this, Compression.NONE, Runnable::run, () -> BATCH_BYTES);
   private final List<Long> writtenBytes = new ArrayList<>();
   private boolean backlog;
+  private long endingTurnMillis;
 
   /** The largest record leaves no room for others under the topic's limit. */
   @Test
@@ -38,6 +39,17 @@ class PendingBatchesTest implements PendingBatches.Outlet {
     assertThat(pendingBatches.commitGapMillis()).isZero();
   }
 
+  @Test
+  void outputToManyPartitionsStopsGatheringAsALongTurnEnds() {
+    for (int partition = 0; partition < 500; partition++) {
+      pendingBatches.add(new TopicPartition("t", partition), 1, false, _ -> {});
+    }
+    endingTurnMillis = 100;
+    assertThat(pendingBatches.commitGapMillis()).isEqualTo(250);
+    endingTurnMillis = 1000;
+    assertThat(pendingBatches.commitGapMillis()).isZero();
+  }
+
   private void add(long... sizes) {
     for (long bytes : sizes) {
       pendingBatches.add(new TopicPartition("t", 0), bytes, false, batch -> batch.add(null, null));
@@ -47,6 +59,11 @@ class PendingBatchesTest implements PendingBatches.Outlet {
   @Override
   public boolean hasBacklog() {
     return backlog;
+  }
+
+  @Override
+  public boolean isEndingATurnOf(long millis) {
+    return endingTurnMillis >= millis;
   }
 
   @Override
