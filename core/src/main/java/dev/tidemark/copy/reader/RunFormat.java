@@ -5,6 +5,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Lz4;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.staging.ColumnPacker;
 import dev.tidemark.copy.staging.RowBlock;
 import dev.tidemark.model.mark.RunAddress;
 import dev.tidemark.model.row.Segment;
@@ -19,10 +20,12 @@ import java.util.function.ObjLongConsumer;
  * rows  = a {@link RowBlock}; in version 1, varint plain length | an LZ4 block
  * index = (varint stretch | varint partition | varint offset | hash: 8 bytes)*
  * </pre>
+ *
+ * Version 2 of the rows has no packed columns.
  */
 final class RunFormat {
   private static final int INDEX_VERSION = 1;
-  private static final int ROWS_VERSION = 2;
+  private static final int ROWS_VERSION = 3;
 
   private RunFormat() {}
 
@@ -37,9 +40,9 @@ final class RunFormat {
     return Envelope.seal(INDEX_VERSION, index);
   }
 
-  static byte[] sealRows(Slice rows) {
+  static byte[] sealRows(Slice rows, ColumnPacker packer) {
     ByteWriter block = new ByteWriter(0);
-    try (RowBlock blocks = new RowBlock()) {
+    try (RowBlock blocks = new RowBlock(packer)) {
       blocks.write(rows, block);
     }
     return Envelope.seal(ROWS_VERSION, block.slice());
@@ -47,7 +50,7 @@ final class RunFormat {
 
   static void readRows(byte[] block, ObjLongConsumer<Slice> imageAndCount) {
     ByteReader in = new ByteReader(Envelope.open("a run's rows", ROWS_VERSION, Slice.of(block)));
-    if (block[0] == ROWS_VERSION) {
+    if (block[0] > 1) {
       Segment.forEach(RowBlock.read(in.rest()), imageAndCount);
     } else {
       long plainBytes = in.readVarLong();

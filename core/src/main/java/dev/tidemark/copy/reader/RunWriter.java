@@ -2,6 +2,7 @@ package dev.tidemark.copy.reader;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.staging.ColumnPacker;
 import dev.tidemark.model.mark.RunAddress;
 import dev.tidemark.model.mark.ScanLayout;
 import dev.tidemark.model.row.RowCursor;
@@ -19,6 +20,7 @@ final class RunWriter {
   private final @Nullable Snapshot open;
   private final long blockBytes;
 
+  private final ColumnPacker packer = new ColumnPacker();
   private final ByteWriter index = new ByteWriter(256);
   private final List<Slice> batch = new ArrayList<>();
   private final List<Integer> batchStretches = new ArrayList<>();
@@ -63,7 +65,7 @@ final class RunWriter {
   }
 
   private void sendBatch() {
-    List<RunAddress> addresses = put(batch, RunFormat::sealRows);
+    List<RunAddress> addresses = put(batch, rows -> RunFormat.sealRows(rows, packer));
     for (int at = 0; at < addresses.size(); at++) {
       RunFormat.writeEntry(index, batchStretches.get(at), addresses.get(at));
     }

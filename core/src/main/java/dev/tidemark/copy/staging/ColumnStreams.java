@@ -81,6 +81,16 @@ final class ColumnStreams {
     return out.rowBytes;
   }
 
+  /** The length of a column's text, from its stream of lengths. */
+  static int textBytes(Slice lengths) {
+    int bytes = 0;
+    ColumnStreams in = new ColumnStreams(lengths.array(), lengths.offset());
+    while (in.at < lengths.end()) {
+      bytes += Math.max(0, in.varint() - 1);
+    }
+    return bytes;
+  }
+
   private static int[] starts(int[] lengths) {
     int[] starts = new int[lengths.length];
     for (int stream = 1; stream < lengths.length; stream++) {

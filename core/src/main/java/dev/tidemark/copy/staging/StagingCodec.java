@@ -23,18 +23,23 @@ import java.util.List;
  *           | block length: 4 bytes | rows as a {@link RowBlock}
  * </pre>
  *
- * Version 2 has no salt. In version 1 the rows are an LZ4 block, and its length follows a varint of
- * their plain length.
+ * Version 3 has no packed columns, and version 2 also no salt. In version 1 the rows are an LZ4
+ * block, and its length follows a varint of their plain length.
  */
 public final class StagingCodec {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int UNSALTED = 2;
 
   private StagingCodec() {}
 
   /** The salt gives the same rows another hash each time that they are staged. */
   public static byte[] encode(List<Segment> segments, long salt) {
-    try (RowBlock blocks = new RowBlock()) {
+    return encode(segments, salt, new ColumnPacker());
+  }
+
+  /** As the other, for one of several lanes of a chunk. */
+  public static byte[] encode(List<Segment> segments, long salt, ColumnPacker packer) {
+    try (RowBlock blocks = new RowBlock(packer)) {
       return encode(segments, salt, blocks);
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.staging.ColumnPacker;
 import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.kafka.common.PipelineException;
@@ -68,10 +69,11 @@ public final class KafkaStaging implements StagingWriter {
     List<List<@Nullable Part>> encoded = new ArrayList<>();
     for (Rows chunk : chunks) {
       encoded.add(new ArrayList<>());
+      ColumnPacker packer = new ColumnPacker();
       for (int lane = 0; lane < chunk.lanes().size(); lane++) {
         Part part = null;
         if (!chunk.lanes().get(lane).isEmpty()) {
-          Slice bytes = Slice.of(StagingCodec.encode(chunk.lanes().get(lane), salt));
+          Slice bytes = Slice.of(StagingCodec.encode(chunk.lanes().get(lane), salt, packer));
           part =
               new Part(
                   partition(chunk.placement().shards().get(lane)),
