@@ -86,3 +86,17 @@ The merger needs every change to the table since the scan began, which may be ho
 journal again before the shard goes on, and fetches the saved changes as its chunks need them. With 13.5 million changes
 since the scan began, the shard had caught up 1.7, 1.8 and 2.2 s after its merger was killed, while the source was still being read.
 Those are three runs of `LongScanIT` with `-Plong`, on four shared cores.
+
+## More chunks than buckets
+
+With 256 buckets, a scan of many more chunks read each bucket once for every chunk in it. Four times the rows and writes had the merger read 13 times the bytes.
+
+| option | verdict |
+|---|---|
+| More buckets | Each spill keeps an offset for each, and a chunk still reads from every spill. |
+| Sorted runs that are merged as they pile up | A merge of many gigabytes would run on the merger's thread, and stop its live changes for minutes. |
+| **The first narrow chunk of a bucket copies it into 256 finer ones** (`DividedBuckets`) | Chosen. That chunk reads what it read before, and writes it once. Later chunks read only their share, and take over what has been spilled since. |
+
+A change is now read twice, up to 65,536 chunks in a lane, which is about a terabyte. Beyond that each chunk reads at most two 65,536ths of the window.
+In `DividedBucketsTest`, 4,096 chunks are given each of 30,000 changes once, where they were given each 16 times. Nothing was timed.
+The price is disk: the copies stay until the scan ends, and so double its window there.

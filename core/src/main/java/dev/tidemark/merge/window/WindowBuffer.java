@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * The recent changes to one lane's uncovered part, from which all its windows are read. What is
  * spilled is first sorted into buckets by hash, so a chunk that is a stretch of the hash axis reads
- * only its share, however many such chunks there are.
+ * only its buckets. {@link DividedBuckets} serves chunks that are far narrower.
  *
  * <pre>
  * half = hash: 8 | varint txid | signed varint count | varint length | image
@@ -22,7 +22,7 @@ import java.util.List;
  */
 final class WindowBuffer implements AutoCloseable {
   private static final int BLOCK_BYTES = 32 << 10;
-  private static final int BUCKET_BITS = 8;
+  static final int BUCKET_BITS = 8;
   private static final int BUCKETS = 1 << BUCKET_BITS;
 
   /** Receives one half of a change. */
@@ -36,7 +36,7 @@ final class WindowBuffer implements AutoCloseable {
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Run(SharedSpill file, long[] edges, long lastPos) {
+  private record Run(SharedSpill file, long[] edges, long lastPos, long number) {
     void scan(int bucket, Visitor visitor) {
       if (edges[bucket] < edges[bucket + 1]) {
         read(file.blockAt(edges[bucket]), visitor);
@@ -48,6 +48,7 @@ final class WindowBuffer implements AutoCloseable {
   private final Deque<Block> blocks = new ArrayDeque<>();
   private final Deque<Run> runs = new ArrayDeque<>();
   private long heldBytes;
+  private long spillCount;
 
   /** How many of the last runs are in no {@link WindowArchive} yet, unless they are trimmed. */
   private int unarchivedRuns;
@@ -59,6 +60,11 @@ final class WindowBuffer implements AutoCloseable {
 
   long heldBytes() {
     return heldBytes;
+  }
+
+  /** How many runs it has ever written. */
+  long spills() {
+    return spillCount;
   }
 
   void add(long pos, long hash, long txid, long count, Slice image) {
@@ -74,13 +80,23 @@ final class WindowBuffer implements AutoCloseable {
 
   /** Visits at least the halves from this position on that have a hash of the chunk. */
   void scan(long fromPos, Chunk chunk, Visitor visitor) {
-    for (Run run : runs) {
-      for (int bucket = firstBucket(chunk);
-          run.lastPos() >= fromPos && bucket <= lastBucket(chunk);
-          bucket++) {
-        run.scan(bucket, visitor);
+    scanSpilled(0, fromPos, chunk, visitor);
+    scanHeld(fromPos, visitor);
+  }
+
+  /** The first part of {@link #scan}, less the runs of so many earlier {@link #spills}. */
+  void scanSpilled(long skipped, long fromPos, Chunk chunk, Visitor visitor) {
+    for (Run run : List.copyOf(runs)) {
+      if (run.number() >= skipped && run.lastPos() >= fromPos) {
+        for (int bucket = firstBucket(chunk); bucket <= lastBucket(chunk); bucket++) {
+          run.scan(bucket, visitor);
+        }
       }
     }
+  }
+
+  /** The second part of {@link #scan}. */
+  void scanHeld(long fromPos, Visitor visitor) {
     for (Block block : blocks) {
       if (block.lastPos >= fromPos) {
         read(block.halves.slice(), visitor);
@@ -134,7 +150,7 @@ final class WindowBuffer implements AutoCloseable {
       }
     }
     edges[BUCKETS] = file.size();
-    runs.add(new Run(file.share(), edges, lastPos));
+    runs.add(new Run(file.share(), edges, lastPos, spillCount++));
     unarchivedRuns++;
   }
 

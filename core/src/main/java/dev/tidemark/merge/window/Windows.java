@@ -47,6 +47,7 @@ public final class Windows implements AutoCloseable {
   private final Supplier<Entry.Begin> transaction;
   private final WindowArchive archive;
   private final WindowBuffer backlog;
+  private final DividedBuckets buckets;
   private final Map<Long, Window> open = new LinkedHashMap<>();
   private final DoubtfulCommits doubtful = new DoubtfulCommits();
   private final long savedDoubtfulFrom;
@@ -57,6 +58,7 @@ public final class Windows implements AutoCloseable {
     this.transaction = transaction;
     this.backlog = new WindowBuffer(spills);
     this.archive = new WindowArchive(spills, store, saved.archive());
+    this.buckets = new DividedBuckets(spills, archive, backlog);
     this.savedDoubtfulFrom = saved.doubtfulFrom();
     saved.open().forEach(window -> open.put(window.read(), window));
   }
@@ -158,6 +160,9 @@ public final class Windows implements AutoCloseable {
     if (closed != null && closed.storedByPage() != null) {
       open.values().removeIf(window -> window.pagesOf() == read);
     }
+    if (open.isEmpty()) {
+      buckets.close();
+    }
   }
 
   public Collection<Window> all() {
@@ -213,12 +218,12 @@ public final class Windows implements AutoCloseable {
             weight[0] += step;
           }
         };
-    archive.scan(fromPos(high), high.chunk(), visitor);
-    backlog.scan(fromPos(high), high.chunk(), visitor);
+    buckets.scan(fromPos(high), high.chunk(), visitor);
   }
 
   @Override
   public void close() {
+    buckets.close();
     backlog.close();
     archive.close();
   }
