@@ -44,4 +44,3 @@ Counts add up, so one that is wrong in mid-copy is still wrong when the table is
 ## Not done
 - **The store** has no pages.
 - **Pages are looked up from the start mark on,** also while a table waits for its turn. Nothing was timed but the lookup itself.
-- **Keyed tables with random keys** could go by page too, and so spare their runs.

@@ -49,3 +49,15 @@ showed. The scan is now tied to one primary and takes its token there.
 
 A merger that takes over during a scan still reads the journal from the scan's low mark before its shard
 emits. That delay grows with the scan's length, and has not been measured.
+
+## By page instead
+
+A scan sends every row through Kafka once more, and emits nothing until it has read all. Even a UUID table that fits in the buffers, and so went by ranges, cost the source 7.1 µs a row against 2.7.
+So the first copy of such a table now [goes by page](copying-by-page.md). The page is then like a `chunk_column` that is no part of the key: at every position the output is the source's rows on the covered pages, so no key is there twice.
+
+| question | answer |
+|---|---|
+| Which tables? | Those whose chunk column would be a `uuid`, and those with no usable index. The start mark must say so, and the survey's probe comes later. Running it in the coordinator would put 2,000 reads for each large table before its start. `pg_stats.correlation` is low also for a table that several writers filled in long ordered stretches. A UUID that rises with time goes by page needlessly, and any other scattered key is still scanned. |
+| What do consumers lose? | An update that moves a copied row to an uncovered page is a `boundary` delete, and a read later. A sink that goes by key may act on a delete, so `debezium` and compacted topics keep the scan. |
+| What does the relay pay? | 7.4 to 10.9 µs for each change to such a table while it is copied (100,000 updates, PostgreSQL 18, a shared machine). One call for the whole stretch of log took 2.8 µs for each, but pays for every other table's records too, and was not built. |
+| And a repair? | It goes by key as before, and needs no pages. |

@@ -99,7 +99,10 @@ final class SimulatedSession implements Session, Protection {
             .sorted(Comparator.comparing(relation -> relation.name))
             .map(relation -> {
               long rows = relation.visible.size() * (relation.id % 3);
-              rows += database.pages.areTold && !relation.keyed ? ROWS_FOR_PAGES : 0;
+              rows +=
+                  database.pages.areTold && !(relation.keyed && relation.indexed)
+                      ? ROWS_FOR_PAGES
+                      : 0;
               return new Listing(
                   relation.name,
                   relation.id,

@@ -74,7 +74,11 @@ final class LaneCopy implements CopyView, AutoCloseable {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long file) {
 
     static Saved start(Terms terms, Capture capture) {
-      boolean byPage = capture.byPage() && terms.mode() != Mode.RETRACT;
+      // A repair that can go by key needs no pages.
+      boolean byPage =
+          capture.byPage()
+              && (terms.mode() == Mode.FRESH
+                  || (terms.mode() == Mode.REPAIR && capture.shape().key().isEmpty()));
       boolean readsNothing = terms.mode() == Mode.RETRACT;
       long barrier = readsNothing ? 0 : UNKNOWN;
       return new Saved(

@@ -1,6 +1,7 @@
 package dev.tidemark.copy.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
@@ -35,7 +36,16 @@ class RandomKeysIT {
       "SELECT heap_blks_read FROM pg_statio_user_tables WHERE relname = 't'";
 
   @Test
-  void readsEachPageAboutOnceUnderShortSnapshots() {
+  void aScanReadsEachPageAboutOnceUnderShortSnapshots() {
+    copy(false);
+  }
+
+  @Test
+  void aCopyByPageReadsEachPageAboutOnceAndEmitsRowsAtOnce() {
+    copy(true);
+  }
+
+  private static void copy(boolean byPage) {
     try (Rig rig =
         Rig.on(Kind.POSTGRES)
             .postgresSettings("shared_buffers = 8MB", "autovacuum = off")
@@ -46,6 +56,11 @@ class RandomKeysIT {
             .nodes(1)
             .build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
+      if (byPage) {
+        assumeThat(server.majorVersion()).isGreaterThanOrEqualTo(15);
+      } else {
+        server.hidePages();
+      }
       server.execute(
           """
           CREATE TABLE t AS SELECT gen_random_uuid() id, repeat(md5(n::text), 8) note
@@ -76,8 +91,13 @@ class RandomKeysIT {
       rig.startNodes();
       rig.watch()
           .await(
-              "status shows the scan",
-              () -> rig.run("status").out().matches("(?s).*scanned \\d+%.*"));
+              "the copy shows which way it goes",
+              () ->
+                  byPage
+                      ? rig.watch().shards().stream()
+                          .flatMap(shard -> shard.lanes().stream())
+                          .anyMatch(lane -> lane.byPage() && lane.copiedRows() > 0)
+                      : rig.run("status").out().matches("(?s).*scanned \\d+%.*"));
       rig.run("status", "--wait-live=120").succeeded();
       copying.set(false);
       writer.join();

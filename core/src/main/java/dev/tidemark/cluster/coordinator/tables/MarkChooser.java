@@ -158,7 +158,7 @@ final class MarkChooser {
     // A source that could not tell some pages may not tell the next either.
     boolean byPage =
         table.lanes().stream().noneMatch(lane -> lane.recopy() == Recopy.PAGES)
-            && goesByPage(table.listing(), shape, chunkColumns);
+            && goesByPage(table.listing(), shape, settings, chunkColumns);
     Capture capture =
         new Capture(
             shape, table.placement(), settings, byPage ? List.of() : chunkColumns, hashes, byPage);
@@ -198,11 +198,24 @@ final class MarkChooser {
    * A scan of a keyless table holds one snapshot throughout, and an index may turn out to need a
    * scan. So pages are preferred to any index that the config has not chosen.
    */
-  private boolean goesByPage(Listing table, Shape shape, List<Integer> chunkColumns) {
-    return shape.key().isEmpty()
+  private boolean goesByPage(
+      Listing table, Shape shape, Settings settings, List<Integer> chunkColumns) {
+    return (shape.key().isEmpty() || gainsByPage(shape, settings, chunkColumns))
         && (chunkColumns.isEmpty() || config.table(table.name()).chunkColumn().isEmpty())
         && table.bytes() >= BY_PAGE_FROM_CHUNKS * config.copy().chunkBytes()
         && tellsPages.test(shape.relation());
+  }
+
+  /**
+   * For a keyed table. The index of a UUID seldom follows the pages, so it needs a scan as a table
+   * with no usable index does, which sends every row through Kafka once more. But by page an update
+   * can move a copied row out of the covered part, and a sink that goes by key would see a delete.
+   */
+  private static boolean gainsByPage(Shape shape, Settings settings, List<Integer> chunkColumns) {
+    return !settings.format().hasKeyedSinks()
+        && !settings.compact()
+        && (chunkColumns.isEmpty()
+            || shape.columns().get(chunkColumns.getFirst()).type().equals("uuid"));
   }
 
   /** An id of a former history has no route, and says nothing by its absence. */
