@@ -182,7 +182,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
     database.execute(names.sql("SELECT pg_advisory_lock(hashtext('@name@'))"));
     try {
       if (guard(database).isEmpty()) {
-        database.execute(InstallationScript.write(this));
+        database.execute(InstallationScript.objects(this));
       }
     } catch (SourceException e) {
       database.close();

@@ -104,10 +104,6 @@ final class InstallationScript {
 
   private InstallationScript() {}
 
-  static String write(Installation installation) {
-    return objects(installation) + selection(installation);
-  }
-
   /** The part that is the same for every database, given the pipeline's name and role. */
   static String objects(Installation installation) {
     String parts =

@@ -143,7 +143,7 @@ public record Publication(Database database, Installation installation, SourceOp
         new ArrayList<>(settled.isEmpty() ? List.of() : attempt(settled, wanted, false));
     for (int from = 0; from < relations.size(); from += BATCH_TABLES) {
       List<Long> batch = relations.subList(from, Math.min(relations.size(), from + BATCH_TABLES));
-      locked.addAll(attempt(batch, wanted, false));
+      locked.addAll(wanted ? attemptTogether(batch) : attempt(batch, false, false));
     }
     // In a random order, so that tables which stay locked cannot starve the others.
     Collections.shuffle(locked);
@@ -160,6 +160,13 @@ public record Publication(Database database, Installation installation, SourceOp
     String sql = "SELECT id FROM unnest(?::bigint[]) id WHERE NOT @name@.publish(id::oid, ?, ?)";
     return database.query(
         installation.names().sql(sql), row -> row.getLong(1), array(relations), wanted, patient);
+  }
+
+  /** Returns the tables that were locked. */
+  private List<Long> attemptTogether(List<Long> relations) {
+    String sql = "SELECT id::bigint FROM @name@.publish_together(?::bigint[]::oid[]) id";
+    return database.query(
+        installation.names().sql(sql), row -> row.getLong(1), (Object) array(relations));
   }
 
   private static List<Long> relations(List<Found> tables) {

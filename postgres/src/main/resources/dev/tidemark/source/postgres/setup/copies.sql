@@ -290,20 +290,31 @@ BEGIN
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation;
 END $$;
 
+-- Only such a table can be a copy that has no note. Most are not, and this takes a fraction of is_copy()'s time.
+CREATE OR REPLACE FUNCTION @name@.may_be_named_after_another(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_class c, LATERAL (@name_parts@) parts
+    WHERE c.oid = relation AND (part ~ '^[0-9]{5,10}$' OR EXISTS (
+      SELECT FROM pg_class WHERE relname = part::name AND relnamespace = c.relnamespace OFFSET 0)));
+END $$;
+
 -- Removes the notes of dropped copies, and notes those that are older than the triggers.
 CREATE OR REPLACE FUNCTION @name@.review_copies() RETURNS void LANGUAGE plpgsql SET jit = off AS $$
 DECLARE
   included CONSTANT text[] := ARRAY(SELECT as_like FROM @name@.patterns('include'));
   excluded CONSTANT text[] := ARRAY(SELECT as_like FROM @name@.patterns('exclude'));
   waiting CONSTANT oid[] := ARRAY(
-    SELECT c.oid @user_tables@ AND NOT c.relispartition AND strpos(c.relname, '_') > 0
+    SELECT c.oid @user_tables@ AND c.relkind IN ('r', 'p') AND NOT c.relispartition AND strpos(c.relname, '_') > 0
       AND n.nspname || '.' || c.relname LIKE ANY (included) AND NOT n.nspname || '.' || c.relname LIKE ANY (excluded)
     EXCEPT
     SELECT prrelid FROM pg_publication_rel WHERE prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[]));
 BEGIN
   PERFORM @name@.run(format('DROP FUNCTION @name@.%I', holder)) FROM @name@.copy_notes() WHERE NOT @name@.copy_exists(note);
   PERFORM @name@.settle_note(c.oid) FROM unnest(waiting) id JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE @name@.is_copy(id) AND @name@.noted_originals(nspname, relname) IS NULL;
+  WHERE CASE WHEN @name@.may_be_named_after_another(id) THEN @name@.is_copy(id) END
+    AND @name@.noted_originals(nspname, relname) IS NULL;
 EXCEPTION WHEN OTHERS THEN
   -- Another's event trigger may object. A note that stays does no harm, and the next call tries again.
   NULL;

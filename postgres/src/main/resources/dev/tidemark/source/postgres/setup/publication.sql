@@ -51,6 +51,46 @@ BEGIN
   END LOOP;
 END $$;
 
+-- The caller has locked the tables, and has found them publishable and not published.
+CREATE OR REPLACE FUNCTION @name@.add_to_publication(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  -- A copy may have been started just after a table left. It must hear that changes are missing.
+  PERFORM @name@.announce(relations, 'DEFINITION');
+  PERFORM @name@.run('ALTER PUBLICATION @name@ ADD TABLE ONLY ' || array_to_string(relations::regclass[], ', ONLY '));
+  PERFORM @name@.add_single(relation, false) FROM unnest(relations) relation;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.may_be_read_by_session(relation oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT coalesce(has_any_column_privilege(session_user, relation, 'SELECT'), false) $$;
+
+CREATE OR REPLACE FUNCTION @name@.ready_to_publish(relations oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT id FROM unnest(relations) id
+               WHERE @name@.may_be_read_by_session(id) AND @name@.publishable(id) AND @name@.published(id) IS NULL);
+END $$;
+
+-- As an impatient publish() of each table, and returns those that were locked. It first tries one command for
+-- all that need nothing else, which costs little more than for one. If that fails, publish() finds the table to blame.
+CREATE OR REPLACE FUNCTION @name@.publish_together(relations oid[]) RETURNS SETOF oid
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' AS $$
+DECLARE
+  ready oid[];
+  qualified text[];
+BEGIN
+  BEGIN
+    ready := @name@.ready_to_publish(relations);
+    qualified := ready::regclass[];
+    IF cardinality(ready) > 1 THEN
+      EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT', array_to_string(qualified, ', ONLY '));
+      PERFORM @name@.add_to_publication(ready)
+      WHERE ready = ARRAY(SELECT to_regclass(one)::oid FROM unnest(qualified) one) AND ready = @name@.ready_to_publish(ready);
+    END IF;
+  EXCEPTION WHEN OTHERS THEN
+    NULL;
+  END;
+  RETURN QUERY SELECT id FROM unnest(relations) id WHERE NOT @name@.publish(id, true, false);
+END $$;
+
 -- Puts a table in the publication or takes it out, under a lock that blocks no writer. False if
 -- the lock was not to be had. Autovacuum gives way to a patient call after deadlock_timeout, which
 -- only a superuser may shorten.
@@ -69,7 +109,7 @@ BEGIN
     FROM pg_settings WHERE name = 'deadlock_timeout';
   END IF;
   PERFORM @name@.pay_identity(relation, patient) WHERE wanted;
-  wanted := wanted AND coalesce(has_any_column_privilege(session_user, relation, 'SELECT'), false);
+  wanted := wanted AND @name@.may_be_read_by_session(relation);
   IF @name@.published(relation)
      IS NOT DISTINCT FROM nullif(wanted AND @name@.publishable(relation), false) THEN
     RETURN true;
@@ -84,10 +124,7 @@ BEGIN
       PERFORM @name@.unpublish(relation), @name@.note_former_tables(ARRAY[relation]);
     END IF;
     IF wanted AND @name@.publishable(relation) THEN
-      -- A copy may have been started just after the table left. It must hear that changes are missing.
-      PERFORM @name@.announce(ARRAY[relation], 'DEFINITION');
-      PERFORM @name@.run(format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', qualified));
-      PERFORM @name@.add_single(relation, false);
+      PERFORM @name@.add_to_publication(ARRAY[relation]);
     END IF;
   EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
     RAISE;
