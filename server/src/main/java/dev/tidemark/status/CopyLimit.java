@@ -5,14 +5,17 @@ import dev.tidemark.cluster.NodeReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What holds the copy back, by what the nodes have observed in the last few seconds. The parts are
- * asked in turn: a cap makes all else idle, and full cores make everything seem slow. Readers rest
- * only while their chunks wait for Kafka, so if they and the cores have time left, Kafka is the
- * limit.
+ * asked in turn: a cap makes all else idle, and full cores make everything seem slow. If the
+ * readers and the cores have time left, {@link IdleReaders} tells why.
  *
- * @param part {@code source}, {@code connections}, {@code nodes} or {@code brokers}
+ * @param part {@code source}, {@code connections}, {@code nodes}, {@code start}, {@code lag},
+ *     {@code partitions} or {@code brokers}
  */
 public record CopyLimit(String part, String reason, String remedy) {
   private static final int FULL_THOUSANDTHS = 850;
@@ -26,7 +29,7 @@ public record CopyLimit(String part, String reason, String remedy) {
   }
 
   /** Empty unless a copy is under way. */
-  static Optional<CopyLimit> of(List<Status.Table> tables, ClusterView cluster) {
+  static Optional<CopyLimit> of(List<Status.Table> tables, ClusterView cluster, IdleReaders idle) {
     int readers =
         cluster.assignment().stream()
             .flatMap(assignment -> assignment.readers().values().stream())
@@ -40,7 +43,7 @@ public record CopyLimit(String part, String reason, String remedy) {
     return cap(nodes)
         .or(() -> cores(nodes))
         .or(() -> reads(nodes, readers))
-        .or(() -> kafka(nodes, count(tables, "pending") > copying));
+        .or(() -> waits(nodes, count(tables, "pending") > copying, idle));
   }
 
   private static long count(List<Status.Table> tables, String state) {
@@ -53,15 +56,27 @@ public record CopyLimit(String part, String reason, String remedy) {
     if (nodes.stream().anyMatch(NodeReport::capped)) {
       return limit("source", "reading is capped", "raise source.max_read_mb_s");
     }
-    return nodes.stream()
-        .flatMap(node -> node.serverRates().values().stream())
-        .filter(rate -> rate.capped())
-        .findAny()
-        .flatMap(_ ->
-            limit(
-                "source",
-                "the copy gives way to its writers, or to a standby's replay",
-                "add standbys to source.replicas, or raise source.max_slowdown_percent"));
+    // A read that has fallen back to a capped server says little while others serve the rest.
+    Map<String, Long> rates = new TreeMap<>();
+    Set<String> capped = new TreeSet<>();
+    for (NodeReport node : nodes) {
+      node.serverRates()
+          .forEach((server, rate) -> {
+            rates.merge(server, rate.bytesPerSecond(), Long::sum);
+            if (rate.capped()) {
+              capped.add(server);
+            }
+          });
+    }
+    long all = rates.values().stream().mapToLong(Long::longValue).sum();
+    long held = capped.stream().mapToLong(server -> rates.getOrDefault(server, 0L)).sum();
+    return capped.isEmpty() || 2 * held < all
+        ? Optional.empty()
+        : limit(
+            "source",
+            "the copy gives way to its writers, or to a standby's replay, on "
+                + String.join(", ", capped),
+            "add standbys to source.replicas, or raise source.max_slowdown_percent");
   }
 
   private static Optional<CopyLimit> cores(List<NodeReport> nodes) {
@@ -106,19 +121,16 @@ public record CopyLimit(String part, String reason, String remedy) {
         : limit("connections", reason, "raise source.max_connections");
   }
 
-  private static Optional<CopyLimit> kafka(List<NodeReport> nodes, boolean starting) {
+  private static Optional<CopyLimit> waits(
+      List<NodeReport> nodes, boolean starting, IdleReaders idle) {
     if (starting) {
       return limit(
-          "brokers",
-          "most tables are yet to be started, each once its topic is there",
-          "output.topics = \"shared\" needs only one");
+          "start",
+          "most tables are yet to be published in the source and given their topics",
+          "output.topics = \"shared\" needs only one topic");
     }
-    return nodes.stream().anyMatch(node -> node.effort().reading() > 0)
-        ? limit(
-            "brokers",
-            "the readers wait for Kafka to store and replicate their rows",
-            "add brokers, or give them replica.socket.receive.buffer.bytes=-1 and num.replica.fetchers=4; a large table with few partitions needs more")
-        : Optional.empty();
+    boolean reading = nodes.stream().anyMatch(node -> node.effort().reading() > 0);
+    return reading && !idle.busy().isEmpty() ? Optional.of(idle.limit()) : Optional.empty();
   }
 
   private static Optional<CopyLimit> limit(String part, String reason, String remedy) {

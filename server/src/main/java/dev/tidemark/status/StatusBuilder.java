@@ -83,7 +83,7 @@ final class StatusBuilder {
         shards.stream().flatMap(Optional::stream).mapToLong(ShardProgress::changes).sum(),
         shards.stream().flatMap(Optional::stream).mapToInt(ShardProgress::epoch).max().orElse(0),
         halt.map(Halt::sentence).orElse(null),
-        CopyLimit.of(tables, cluster).filter(_ -> halt.isEmpty()).orElse(null),
+        CopyLimit.of(tables, cluster, idleReaders()).filter(_ -> halt.isEmpty()).orElse(null),
         Stream.concat(halt.map(Halt::sentence).stream(), warnings(lagMillis).stream())
             .filter(warning -> halt.isEmpty() || !warning.endsWith(": " + halt.get().sentence()))
             .toList(),
@@ -93,6 +93,22 @@ final class StatusBuilder {
                 new Status.Node(
                     node.id(), node.host(), node.pid(), node.roles(), node.http(), node.error()))
             .toList());
+  }
+
+  private IdleReaders idleReaders() {
+    List<IdleReaders.BusyShard> busy = new ArrayList<>();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      Long lagMillis = lagMillis(List.of(shards.get(shard)));
+      long partitions =
+          shards.get(shard).stream()
+              .flatMap(report -> report.lanes().stream())
+              .filter(lane -> lane.state().hasCopy() && !lane.paused() && !lane.waiting())
+              .count();
+      if (partitions > 0 && lagMillis != null) {
+        busy.add(new IdleReaders.BusyShard(shard, lagMillis, (int) partitions));
+      }
+    }
+    return new IdleReaders(busy, shards.size());
   }
 
   private List<String> warnings(@Nullable Long lagMillis) {

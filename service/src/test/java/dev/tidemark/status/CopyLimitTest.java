@@ -4,8 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.cluster.Effort;
 import dev.tidemark.cluster.NodeReport;
+import dev.tidemark.cluster.ReadRate;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +41,50 @@ class CopyLimitTest {
 
     assertThat(new StatusText(9, 9).lines(status).get(2)).startsWith("bound by the " + words);
     assertThat(status.json()).contains("\"copy_limit\":{\"part\":\"" + words.split(":", 2)[0]);
+  }
+
+  /** The first shards each have a partition of the table that is being copied. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+           600  700  800  900 | 4 | brokers: the readers wait for Kafka
+           600  700 3700  900 | 4 | brokers: shard 2 trails the others by 3.0 s
+           600  700  800 9000 | 3 | brokers: the readers wait for Kafka
+          4600 4700 4800 6500 | 4 | lag: live changes take 4.7 s
+           600  700  800  900 | 1 | partitions: what is left to copy has 1 partition
+          """)
+  void tellsFromTheShardsLagsWhyReadersAreIdle(String lags, int partitions, String words) {
+    Placement table =
+        Samples.placement("big", IntStream.range(0, partitions).boxed().toArray(Integer[]::new));
+    List<Optional<ShardProgress>> shards = new ArrayList<>();
+    for (String lag : lags.split(" +", -1)) {
+      int shard = shards.size();
+      List<LaneProgress> lanes =
+          shard < partitions
+              ? List.of(Samples.lane(table, shard, TableState.COPYING, 10, "#..."))
+              : List.of();
+      shards.add(Samples.shard(shard, 100, Long.parseLong(lag), lanes));
+    }
+    NodeReport node = Samples.report("none", new Effort(300, 1000), 100_000_000, 9);
+    Status status =
+        new StatusBuilder(shards, Samples.cluster(1L << 33, node), Samples.NOW_MILLIS)
+            .build("orders", List.of(table), Optional.empty());
+
+    assertThat(status.copyLimit().sentence()).startsWith("bound by the " + words);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, brokers", "4, source"})
+  void aCappedServerIsTheLimitOnlyIfItServesMostOfTheReads(long standbyMegabytes, String part) {
+    Map<String, ReadRate> rates =
+        Map.of(
+            "primary", new ReadRate(8_000_000, true),
+            "standby", new ReadRate(standbyMegabytes * 1_000_000, false));
+    NodeReport node = Samples.report(false, rates, new Effort(300, 1000), 9);
+
+    assertThat(status(TableState.COPYING, node).copyLimit().part()).isEqualTo(part);
   }
 
   @Test

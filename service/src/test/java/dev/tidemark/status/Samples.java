@@ -70,14 +70,20 @@ final class Samples {
 
   /** {@code cap} is what holds its reads back: {@code all}, {@code brake} or {@code none}. */
   static NodeReport report(String cap, Effort effort, long bytesPerSecond, int readerCapacity) {
+    Map<String, ReadRate> rates = Map.of("db", new ReadRate(bytesPerSecond, cap.equals("brake")));
+    return report(cap.equals("all"), rates, effort, readerCapacity);
+  }
+
+  static NodeReport report(
+      boolean capped, Map<String, ReadRate> rates, Effort effort, int readerCapacity) {
     return new NodeReport(
         NodeReport.Reach.REACHED,
         0,
         0,
         readerCapacity,
-        bytesPerSecond,
-        cap.equals("all"),
-        Map.of("db", new ReadRate(bytesPerSecond, cap.equals("brake"))),
+        rates.values().stream().mapToLong(ReadRate::bytesPerSecond).sum(),
+        capped,
+        rates,
         Map.of(),
         0,
         NodeReport.Fitness.FIT,
@@ -87,7 +93,7 @@ final class Samples {
         effort);
   }
 
-  private static ClusterView cluster(long headroomBytes, NodeReport node) {
+  static ClusterView cluster(long headroomBytes, NodeReport node) {
     return new ClusterView(
         List.of(
             new ClusterView.Member("a", "host", 7, List.of("coordinator", "merger"), node, null)),
