@@ -118,9 +118,17 @@ final class LeftRows {
     long relation = table.listing().relation();
     String topic = table.placement().topic();
     Suspects suspects = other.suspects();
-    List<LaneProgress> reports = reports(other, topic);
+    List<LaneProgress> present =
+        other.placements().stream().flatMap(one -> progress.lanes(one).stream()).toList();
+    List<LaneProgress> reports =
+        Stream.concat(endings(other.name()).stream(), present.stream())
+            .filter(lane -> lane.placement().topic().equals(topic))
+            .toList();
+    // A lane that a lost history has ended without retiring it has handed its rows on as a debt.
     List<LaneProgress> withRows =
-        latest(reports.stream()).stream().filter(LaneProgress::leavesRows).toList();
+        latest(reports.stream()).stream()
+            .filter(lane -> present.contains(lane) ? lane.leavesRows() : hasEndedWithRows(lane))
+            .toList();
     if (suspects != null
         && suspects.topic().equals(topic)
         && suspects.relations().contains(relation)
@@ -149,15 +157,6 @@ final class LeftRows {
 
   private boolean hasRetired(Placement table) {
     return progress.lanes(table).stream().allMatch(lane -> lane.state() == TableState.RETIRED);
-  }
-
-  /** Those of the name's ended lanes in this topic, and then those of its present ones. */
-  private List<LaneProgress> reports(TableRecord name, String topic) {
-    return Stream.concat(
-            endings(name.name()).stream(),
-            name.placements().stream().flatMap(table -> progress.lanes(table).stream()))
-        .filter(lane -> lane.placement().topic().equals(topic))
-        .toList();
   }
 
   /** By lane, the latest of this name in this topic. */

@@ -116,6 +116,16 @@ class LeftRowsTest {
   }
 
   @Test
+  void aRenamedPartitionIsNotRefusedForRowsThatALostHistoryHasMadeADebt() {
+    world.endedLanes.add(FakeWorld.with(retired(3), TableState.PENDING, 3, 0));
+    world.lanes.remove(OLD);
+    world.frozenTables.add(OLD);
+    list(RENAMED);
+
+    assertThat(looks()).noneMatch(Mark.Refuse.class::isInstance);
+  }
+
+  @Test
   void aLeftOutPartitionWithNoRowsMayBeRenamed() {
     leaveOut(0);
     list(RENAMED);
