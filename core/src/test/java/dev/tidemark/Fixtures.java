@@ -153,6 +153,7 @@ public final class Fixtures {
         false,
         0,
         false,
+        null,
         null);
   }
 

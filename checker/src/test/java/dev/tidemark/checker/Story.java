@@ -31,6 +31,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * record  seq pos op count before after [origin] [last] [exact]
  * aborted ...                    a record that only read_uncommitted gets
  * early   ...
+ * event   ...                    a record of the events topic
+ * gap     seq pos from to        a gap record there
  * report  pos state generation seq rows [gap-from gap-to]
  * partial ...                    a report that is not full
  * silent  pos                    a report that is not full, and leaves the table out
@@ -64,6 +66,7 @@ final class Story {
   private final boolean laned;
   private boolean compacted;
   private boolean dropped;
+  private boolean hasEventsTopic;
   private final Digest[] digests = {Digest.ZERO, Digest.ZERO};
   private final long[] earlySeqs = {0, 0};
 
@@ -157,6 +160,14 @@ final class Story {
       case "excuse" ->
           causes.excuse(Causes.Kind.valueOf(line.word(1)), TABLE, line.number(2), line.number(3));
       case "aborted" -> uncommitted.add(List.of(record("p.public.t", line)));
+      case "event" -> {
+        hasEventsTopic = true;
+        earlySeqs[0] = line.number(1);
+        var event = record("p.public.t.events", line);
+        event.headers().add("events", json("1"));
+        commit(event);
+      }
+      case "gap" -> gap(line);
       case "early" -> {
         earlySeqs[line.lane()] = line.number(1);
         commit(record("p.early", line));
@@ -170,6 +181,15 @@ final class Story {
         commit(record("p.public.t", line));
       }
     }
+  }
+
+  private void gap(Line line) {
+    earlySeqs[0] = line.number(1);
+    var record = new ConsumerRecord<byte[], byte[]>("p.public.t.events", 0, 0, null, null);
+    record.headers().add("table", json(TABLE)).add("events", json("1"));
+    List<String> names = List.of("seq", "pos", "gap_from", "gap_to");
+    names.forEach(name -> record.headers().add(name, json(line.word(1 + names.indexOf(name)))));
+    commit(record);
   }
 
   private void commit(ConsumerRecord<byte[], byte[]> record) {
@@ -260,6 +280,7 @@ final class Story {
                     digest.low(),
                     line.field("events_to", Long.MAX_VALUE),
                     line.field("waiting", false))
+            + (hasEventsTopic ? ",'events':{'topic':'p.public.t.events'}" : "")
             + ",'by_page':"
             + line.field("by_page", false)
             + ",'format':'json','placement':"

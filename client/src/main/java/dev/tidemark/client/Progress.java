@@ -118,8 +118,18 @@ final class Progress {
       LaneId id = LaneId.of(lane);
       roots.reported(lane);
       if (selection.includes(id.table())) {
+        requireEventsInEarly(lane);
         shard.laneReports.put(id, LaneReport.of(id, lane, shard.pos, opensEpoch, earlier.get(id)));
       }
+    }
+  }
+
+  /** The changes that await a copy are not in early if the table has an events topic. */
+  private void requireEventsInEarly(Json lane) {
+    if (selection.wantsEvents() && lane.has("events")) {
+      throw new SubscriptionException(
+          "%s has its events in the topic %s; read that with any Kafka consumer, and leave the table out of this subscription"
+              .formatted(lane.text("table"), lane.object("events").text("topic")));
     }
   }
 

@@ -19,6 +19,25 @@ class EventsTest {
   private final Script script = new Script();
 
   @Test
+  void aTableWithAnEventsTopicIsRefusedAsEarlyLacksItsChanges() {
+    Table table = script.table("s.t");
+    table.members = "'events':{'topic':'p.s.t.events'},";
+    table.insert(1);
+    script.report();
+    script.open(wanted());
+    script.drain();
+    assertThat(script.values()).containsExactly(1L);
+
+    assertThatThrownBy(
+            () -> {
+              script.open(wanted().events());
+              script.drain();
+            })
+        .isInstanceOf(SubscriptionException.class)
+        .hasMessageContaining("s.t has its events in the topic p.s.t.events");
+  }
+
+  @Test
   void nowIsWhenTheSubscriptionIsOpened() {
     Table table = script.table("s.t");
     table.insert(1);

@@ -10,7 +10,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -33,12 +32,7 @@ final class JdbcSink implements AutoCloseable {
   }
 
   static String manualBlock(String language, int index) throws IOException {
-    return Pattern.compile("(?s)```" + language + "\n(.*?)```")
-        .matcher(Files.readString(Path.of("../docs/from-debezium.md")))
-        .results()
-        .toList()
-        .get(index)
-        .group(1);
+    return Manual.block("from-debezium.md", language, index);
   }
 
   private JdbcSink(Rig rig, PostgresServer server, String connector) throws IOException {

@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.IntegerType;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.ColumnLists;
@@ -55,7 +58,8 @@ public record Config(
     TablePatterns excludingSections,
     Set<String> inheritableSections,
     TopicNaming topics,
-    InheritedKey<Boolean> ignoresDrops) {
+    InheritedKey<Boolean> ignoresDrops,
+    EventsTopics eventsTopics) {
 
   /**
    * The database.
@@ -229,6 +233,34 @@ public record Config(
         debezium && output.truncateEvents(),
         onChange == OnSchemaChange.EVOLVE,
         debezium && output.debeziumSchemas() ? keyTypes(lanes) : Map.of());
+  }
+
+  /** The events topic that a table with this placement is to ask the catalog for. */
+  public Optional<EventsTopic> events(Placement table, List<TableName> parents) {
+    return eventsTopics.areWanted()
+        ? eventsTopics.of(table, parents, table(table.table()).format())
+        : Optional.empty();
+  }
+
+  /**
+   * The record with the events topic that its table is to have, which the catalog then reserves.
+   */
+  public TableRecord reservingEvents(TableRecord table, List<TableName> parents) {
+    return events(table.placement(), parents)
+        .filter(wanted -> EventsTopics.reserved(table, wanted).isEmpty())
+        .map(wanted -> table.addingEventsTopics(List.of(wanted.placement(table.placement()))))
+        .orElse(table);
+  }
+
+  /** Empty unless the table is to have an events topic, and its record has that. */
+  public Optional<EventsTopic> reservedEvents(TableRecord table, List<TableName> parents) {
+    return events(table.placement(), parents)
+        .flatMap(wanted -> EventsTopics.reserved(table, wanted));
+  }
+
+  /** Whether a lane of a table with these parents has the events topic that it is to have. */
+  public boolean hasItsEvents(LaneProgress lane, List<TableName> parents) {
+    return EventsTopics.isInForce(events(lane.placement(), parents), lane.events());
   }
 
   private static Map<String, IntegerType> keyTypes(List<LaneProgress> lanes) {

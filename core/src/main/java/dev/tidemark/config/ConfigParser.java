@@ -13,7 +13,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Holds every key, with its default and its limits. */
@@ -80,14 +79,23 @@ final class ConfigParser {
         new TablePatterns(List.copyOf(exclusions.keySet())),
         tables.keySet().stream()
             .filter(table ->
-                Set.of("topic", "on_drop", "exclude_columns")
+                Set.of(
+                        "topic",
+                        "on_drop",
+                        "exclude_columns",
+                        "events",
+                        "events_topic",
+                        "events_format")
                     .containsAll(sections.section(table).keys()))
             .collect(Collectors.toUnmodifiableSet()),
         new TopicNaming(
             name,
             outputTopic(root.section("output"), name, output),
-            inherited(sections, "topic", section -> TopicTemplate.parse(section, name))),
-        inherited(sections, "on_drop", section -> ignoresDrops(section, output, tables.values())));
+            InheritedKey.parse(
+                sections, "topic", section -> TopicTemplate.parse(section, "topic", name))),
+        InheritedKey.parse(
+            sections, "on_drop", section -> ignoresDrops(section, output, tables.values())),
+        new EventsTopics(name, output, root.section("output"), sections));
   }
 
   /** A partition may have its format from another section, so each start checks that again. */
@@ -119,18 +127,7 @@ final class ConfigParser {
     if (output.sharedTopics()) {
       throw section.invalid("topic", "and topics = \"shared\" each name the topics; remove one");
     }
-    return TopicTemplate.parse(section, name);
-  }
-
-  private static <T> InheritedKey<T> inherited(
-      Section sections, String key, Function<Section, T> value) {
-    Map<String, T> values = new TreeMap<>();
-    for (String table : sections.keys()) {
-      if (sections.section(table).keys().contains(key)) {
-        values.put(table, value.apply(sections.section(table)));
-      }
-    }
-    return new InheritedKey<>(values);
+    return TopicTemplate.parse(section, "topic", name);
   }
 
   private static Config.Source source(Section section) {
@@ -205,6 +202,9 @@ final class ConfigParser {
         "tombstones",
         "decimal_strings",
         "truncate_events",
+        "events",
+        "events_topic",
+        "events_format",
         "transactions",
         "forget_dropped_tables");
     if (!section.text("transactions").orElse("always").equals("always")) {
@@ -248,7 +248,10 @@ final class ConfigParser {
         "on_schema_change",
         "compact",
         "topic",
-        "on_drop");
+        "on_drop",
+        "events",
+        "events_topic",
+        "events_format");
     Optional<String> chunkColumn = section.text("chunk_column");
     List<String> excluded = section.texts("exclude_columns", List.of());
     if (chunkColumn.filter(excluded::contains).isPresent()) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** A key of the {@code [tables]} sections that a partition also takes from the tables above it. */
 public final class InheritedKey<T> {
@@ -18,6 +19,17 @@ public final class InheritedKey<T> {
   InheritedKey(Map<String, T> bySection) {
     this.bySection = new TreeMap<>(bySection);
     sections = new TablePatterns(List.copyOf(this.bySection.keySet()));
+  }
+
+  /** {@code sections} is the table that holds them all. */
+  static <T> InheritedKey<T> parse(Section sections, String key, Function<Section, T> value) {
+    Map<String, T> values = new TreeMap<>();
+    for (String table : sections.keys()) {
+      if (sections.section(table).keys().contains(key)) {
+        values.put(table, value.apply(sections.section(table)));
+      }
+    }
+    return new InheritedKey<>(values);
   }
 
   /** {@code parents} begins with the nearest. */

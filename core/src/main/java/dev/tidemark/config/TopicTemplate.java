@@ -16,16 +16,16 @@ public record TopicTemplate(String text) {
   private static final int MAX_LENGTH = 249;
   private static final int SUFFIX_LENGTH = 9;
 
-  static TopicTemplate parse(Section section, String pipeline) {
-    TopicTemplate template = new TopicTemplate(section.required("topic"));
+  static TopicTemplate parse(Section section, String key, String pipeline) {
+    TopicTemplate template = new TopicTemplate(section.required(key));
     String rest = PLACEHOLDER.matcher(template.text).replaceAll("x");
     if (!rest.matches("[A-Za-z0-9._-]{1,200}") || rest.matches("\\.+")) {
       throw section.invalid(
-          "topic",
+          key,
           "may have up to 200 letters, digits, dots, - and _, and the placeholders {name}, {schema}, {table} and {root}");
     }
     if (isReserved(pipeline, template.text.replace("{name}", pipeline))) {
-      throw section.invalid("topic", "names a topic that Tidemark or Kafka keeps for itself");
+      throw section.invalid(key, "names a topic that Tidemark or Kafka keeps for itself");
     }
     return template;
   }

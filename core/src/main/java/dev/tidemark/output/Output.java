@@ -1,5 +1,6 @@
 package dev.tidemark.output;
 
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
 
 /**
@@ -13,6 +14,12 @@ public interface Output {
 
   /** A change to a part that is not covered. Its seq counts the lane's early records. */
   void early(Lane lane, Change change);
+
+  /** A record of an events topic. {@code lane} has the capture that {@link EventsTopic} gives. */
+  void event(Lane lane, Change change, RecordFlags ending);
+
+  /** As {@link #event}. */
+  void gap(Lane lane, EventsGap gap, RecordFlags ending);
 
   /** The lane's records from {@code seq} on have this shape. */
   void schema(Lane lane, long seq, long pos);

@@ -122,7 +122,8 @@ record Debts(
     boolean isDeleting = last != null && last.disowned() && !last.inherited();
     return Optional.of(
         new Debt(
-            new Capture(shape, table, settings, List.of()),
+            new Capture(shape, table, settings, List.of())
+                .withEvents(last == null || hasMoved ? null : last.events()),
             lane,
             last,
             sinks == Prospect.Sinks.EMPTIED && !settings.format().hasTruncate()

@@ -12,6 +12,12 @@ public class MutedOutput implements Output {
   public void early(Lane lane, Change change) {}
 
   @Override
+  public void event(Lane lane, Change change, RecordFlags ending) {}
+
+  @Override
+  public void gap(Lane lane, EventsGap gap, RecordFlags ending) {}
+
+  @Override
   public void schema(Lane lane, long seq, long pos) {}
 
   @Override

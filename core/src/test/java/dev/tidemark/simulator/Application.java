@@ -332,6 +332,10 @@ final class Application {
           relation.published ? List.of(log -> log.truncate(relation.id)) : List.of(),
           relation.name);
       database.recordWipe(relation.name, relation);
+      if (relation.published) {
+        database.truncates.add(
+            new Database.Truncate(relation.name, database.history(), database.pos));
+      }
     }
   }
 
@@ -447,7 +451,11 @@ final class Application {
           Columns.of(relation)
               .change(before, after, database.pages.noteChange(relation, id, before, after)));
     }
-    return Database.Half.of(before, after);
+    List<Database.Half> halves = Database.Half.of(before, after);
+    if (halves.size() == 2) {
+      database.updated.add(halves.getFirst());
+    }
+    return halves;
   }
 
   private long delay(double slowRate) {

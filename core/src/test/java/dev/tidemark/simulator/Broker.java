@@ -135,6 +135,19 @@ final class Broker {
     return new Destination(early ? "early" : sharedTopic ? "tables" : table.toString(), shard);
   }
 
+  /** The partition of an events topic with this placement. */
+  static Destination events(Placement placement) {
+    return new Destination(placement.topic(), placement.shards().getFirst());
+  }
+
+  /** Of every events topic that a table has asked for. */
+  List<Destination> eventsDestinations() {
+    return tables.all().values().stream()
+        .flatMap(table -> table.eventsTopics().stream())
+        .map(Broker::events)
+        .toList();
+  }
+
   private void store(Topics topics, Oracle.Sent sent) {
     committed.add(sent);
     keyOracle.committed(sent, captures.get(sent));

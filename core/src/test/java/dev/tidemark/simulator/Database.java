@@ -9,8 +9,11 @@ import dev.tidemark.source.LogListener;
 import dev.tidemark.source.Timeline;
 import dev.tidemark.source.gate.Occasion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,6 +49,9 @@ final class Database {
 
   /** What one transaction did to a table, whether or not the log has it. */
   record Write(long txid, List<Integer> key, List<Half> halves) {}
+
+  /** A truncate that was logged. */
+  record Truncate(TableName table, int history, long pos) {}
 
   /** A relation was truncated under this name, or has left it. */
   record Wipe(TableName table, long relation, long pos, long micros) {}
@@ -101,6 +107,10 @@ final class Database {
   long restoredMicros = -1;
   final Map<TableName, Long> alteredMicros = new HashMap<>();
   final Map<TableName, Long> truncatedMicros = new HashMap<>();
+  final Set<Truncate> truncates = new LinkedHashSet<>();
+
+  /** The halves of writes that are the old row of an update, whose new row is the next half. */
+  final Set<Half> updated = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** The names whose lanes may be emptied, for DDL or as their records have expired. */
   final Set<TableName> recopied = new HashSet<>();

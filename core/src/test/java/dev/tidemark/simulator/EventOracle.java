@@ -32,6 +32,10 @@ final class EventOracle {
     final Map<Commit, List<Database.Half>> events = new HashMap<>();
 
     final List<LaneProgress.Gap> gaps = new ArrayList<>();
+
+    /** Those among them that its shard has announced for the tables with no lane. */
+    final List<LaneProgress.Gap> shardGaps = new ArrayList<>();
+
     LaneProgress progress;
 
     /** Changes up to here are accounted for. Negative until the lane has started. */
@@ -52,6 +56,7 @@ final class EventOracle {
       Account copy = new Account();
       events.forEach((pos, halves) -> copy.events.put(pos, new ArrayList<>(halves)));
       copy.gaps.addAll(gaps);
+      copy.shardGaps.addAll(shardGaps);
       copy.progress = progress;
       copy.settledPos = settledPos;
       copy.firstPos = firstPos;
@@ -64,6 +69,7 @@ final class EventOracle {
 
   private final World world;
   private final Database database;
+  private final EventsTopicOracle topics;
   private final Map<Oracle.LaneId, Account> accounts = new LinkedHashMap<>();
 
   /** By shard and epoch. */
@@ -72,9 +78,14 @@ final class EventOracle {
   EventOracle(World world, Database database) {
     this.world = world;
     this.database = database;
+    topics = new EventsTopicOracle(world, database);
   }
 
   void committed(Oracle.Sent sent) {
+    if (sent.event() != null) {
+      topics.committed(sent);
+      return;
+    }
     OutputRow row = sent.row();
     if (row.origin() != null
         || row.op() == Op.READ
@@ -121,6 +132,7 @@ final class EventOracle {
         account.events.keySet().removeIf(commit -> isUndone(commit, history));
         newGap |= lane.gap() != null && lane.gap().from() == 0;
         account.gaps.clear();
+        account.shardGaps.clear();
         account.firstPos = 0;
         account.settledPos = Math.min(account.settledPos, 0);
       }
@@ -134,11 +146,13 @@ final class EventOracle {
       if (lane.settings() == null) {
         // They stand for the tables that had no lane then.
         account.gaps.addAll(ownGaps);
+        account.shardGaps.addAll(ownGaps);
       }
       OptionalLong arrivedAfter = database.firstArrival(history, id.table(), report.pos());
       if (account.settledPos < 0 && arrivedAfter.isPresent()) {
         // An earlier table of that name may have come and gone in a gap of the shard.
         account.gaps.addAll(ownGaps);
+        account.shardGaps.addAll(ownGaps);
         account.settledPos = database.isLate(id.table()) ? 0 : arrivedAfter.getAsLong();
         account.firstPos = account.settledPos;
       } else if (account.settledPos < 0
@@ -182,6 +196,13 @@ final class EventOracle {
   /** Once all is live again: each event of this epoch that a restore has undone lies in a gap. */
   void healed() {
     accounts.forEach((id, account) -> {
+      if (id.lane() == 0
+          && !account.isBlank
+          && account.progress != null
+          && account.progress.events() != null
+          && account.progress.state() != TableState.RETIRED) {
+        topics.requireGapsOverUndone(id.table(), account.epoch);
+      }
       for (Commit commit : account.events.keySet()) {
         Long eventsTo = account.progress == null ? null : account.progress.eventsTo();
         boolean disclaimed = account.isBlank || (eventsTo != null && commit.pos > eventsTo);
@@ -199,7 +220,8 @@ final class EventOracle {
   /** Whether every change of this commit has its event. */
   boolean hasAll(TableName table, int history, long pos, int lanes) {
     List<Database.Half> told = toldByAll(table, lanes, new Commit(history, pos));
-    return without(database.writes(history, table).get(pos).halves(), told).isEmpty();
+    return without(database.writes(history, table).get(pos).halves(), told).isEmpty()
+        || topics.hasAll(table, history, pos);
   }
 
   private List<Database.Half> toldByAll(TableName table, int lanes, Commit commit) {
@@ -216,7 +238,8 @@ final class EventOracle {
 
   /** Returns what puts the accounts back to where they are now. */
   Runnable backUp() {
-    return Backups.of(accounts, Account::copy);
+    List<Runnable> steps = List.of(Backups.of(accounts, Account::copy), topics.backUp());
+    return () -> steps.forEach(Runnable::run);
   }
 
   private static boolean isInGap(Account account, long pos) {
@@ -230,6 +253,17 @@ final class EventOracle {
       throw new AssertionError("live without events: " + lane);
     }
     if (pos <= account.settledPos) {
+      return;
+    }
+    if (lane.events() != null) {
+      if (id.lane() == 0) {
+        // The topic of a table that has ended gets no gap record until a namesake comes.
+        List<LaneProgress.Gap> others =
+            lane.state() == TableState.RETIRED ? account.gaps : account.shardGaps;
+        topics.requireAll(
+            id.table(), account.history, account.epoch, account.settledPos, pos, others);
+      }
+      account.settledPos = pos;
       return;
     }
     NavigableMap<Long, Database.Write> writes = database.allWrites(account.history, id.table());

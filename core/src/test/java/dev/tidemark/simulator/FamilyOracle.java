@@ -17,6 +17,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import java.util.ArrayList;
@@ -70,6 +71,7 @@ final class FamilyOracle implements Judge {
   private final Map<Slot, Integer> partitions = new HashMap<>();
   private final Map<Event, List<Database.Half>> events = new HashMap<>();
   private final Map<TableName, Set<LaneProgress.Gap>> gaps = new TreeMap<>();
+  private final Map<TableName, Set<LaneProgress.Gap>> gapRecords = new TreeMap<>();
 
   /** For a format with truncates, or rows with no key, which consumers keep apart by table. */
   private final Map<Run, Map<Slice, Held>> mirrors = new HashMap<>();
@@ -140,13 +142,27 @@ final class FamilyOracle implements Judge {
   public void committed(int shard, Oracle.Sent sent) {
     world.trace(sent);
     OutputRow row = sent.row();
-    if (row.origin() == null && row.op() != Op.READ && row.op() != Op.TRUNCATE) {
+    require(
+        !sent.early() || (sent.event() != null) == setup.hasEvents(),
+        "in the wrong topic: %s",
+        sent);
+    if (sent.isGap()) {
+      EventsGap gap = sent.event().gap();
+      gapRecords
+          .computeIfAbsent(sent.id().table(), _ -> new HashSet<>())
+          .add(new LaneProgress.Gap(gap.from(), gap.to()));
+    } else if (row.origin() == null
+        && row.op() != Op.READ
+        && row.op() != Op.TRUNCATE
+        && (sent.event() != null) == setup.hasEvents()) {
       events
           .computeIfAbsent(new Event(sent.id().table(), row.pos()), _ -> new ArrayList<>())
           .addAll(Database.Half.of(row.before(), row.after()));
     }
     Placement placement = sent.placement();
-    Run run = new Run(sent.id(), sent.early() ? "early " + shard : placement.topic());
+    Run run =
+        new Run(
+            sent.id(), sent.early() && sent.event() == null ? "early " + shard : placement.topic());
     Oracle.Sent previous = lastRecords.put(run, sent);
     long last = previous == null ? 0 : previous.row().seq();
     require(row.seq() > last, "a consumer would take it for a resend: %s", sent);
@@ -440,7 +456,7 @@ final class FamilyOracle implements Judge {
         lacking == edges.halvesBeforeAnArrival.getOrDefault(List.of(table, pos), 0);
     return lacking == 0
         || Stream.concat(
-                gaps.getOrDefault(table, Set.of()).stream(),
+                (setup.hasEvents() ? gapRecords : gaps).getOrDefault(table, Set.of()).stream(),
                 shardGaps.keySet().stream()
                     .filter(_ -> hasLost || database.expiredMicros >= 0)
                     .filter(shard ->

@@ -45,6 +45,7 @@ final class FamilySimulation {
     world = new World(seed);
     setup = Setup.drawFamilies(world);
     setup = seed % 3 == 2 ? setup.edited(setup.toml()) : setup;
+    setup = setup.withEvents(seed % 13 < 4);
     database = new Database(world);
     // It judges nothing here, and only takes note of faults and commands.
     Oracle faults = new Oracle(world, database, setup.canTruncate());

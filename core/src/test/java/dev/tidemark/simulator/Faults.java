@@ -184,7 +184,12 @@ final class Faults {
       case REFUSE_WRITES -> {
         excuses.refuseWrites();
         TableName table = world.pick(simulation.setup.names());
-        broker.refusals.begin(broker.destination(table, world.chance(0.15), 0).topic(), until);
+        List<Destination> events = broker.eventsDestinations();
+        Destination refusing =
+            events.isEmpty() || world.chance(0.5)
+                ? broker.destination(table, world.chance(0.15), 0)
+                : world.pick(events);
+        broker.refusals.begin(refusing.topic(), until);
       }
       case LOSE_BINDING -> loseBinding();
       case RENAME_OR_REFUSE -> {

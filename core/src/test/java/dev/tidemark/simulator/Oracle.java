@@ -10,6 +10,7 @@ import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
@@ -28,18 +29,41 @@ import java.util.stream.IntStream;
 final class Oracle implements Judge {
   record LaneId(TableName table, int lane) {}
 
-  /** A row of output. */
+  /**
+   * A row of output.
+   *
+   * @param early also true in an events topic, whose records have the early seqs
+   * @param event null unless it is in an events topic
+   */
   record Sent(
       LaneId id,
       Placement placement,
       boolean early,
       OutputRow row,
       RecordFlags ending,
-      long number) {
+      long number,
+      Event event) {
+    Sent(
+        LaneId id,
+        Placement placement,
+        boolean early,
+        OutputRow row,
+        RecordFlags ending,
+        long number) {
+      this(id, placement, early, row, ending, number, null);
+    }
+
+    boolean isGap() {
+      return event != null && event.gap() != null;
+    }
+
     int lanes() {
       return placement.lanes();
     }
   }
+
+  /** What else a record of an events topic says. {@code gap} is null for a change. */
+  record Event(int epoch, EventsGap gap) {}
 
   /** What a consumer of one lane has. */
   static final class Mirror {
@@ -176,6 +200,7 @@ final class Oracle implements Judge {
   private final Map<LaneId, Mirror> counted = new LinkedHashMap<>();
 
   private final Map<LaneId, Long> earlySeqs = new HashMap<>();
+  private final Map<LaneId, Long> eventsSeqs = new HashMap<>();
 
   /** What those were when Kafka was restored. A new-epoch under way may have read them before. */
   private final Map<LaneId, Long> undoneEarlySeqs = new HashMap<>();
@@ -203,6 +228,11 @@ final class Oracle implements Judge {
 
   /** Whether the config says {@code on_drop = "ignore"}. */
   boolean ignoresDrops;
+
+  /** Whether the first config says {@code events = true}, and whether a later one differs. */
+  boolean hasEventsTopics;
+
+  boolean togglesEvents;
 
   final EmptiedSinks emptiedSinks = new EmptiedSinks();
 
@@ -245,7 +275,7 @@ final class Oracle implements Judge {
     if (first != null) {
       world.count("resend");
       require(first.equals(sent), "a resend differs: %s, then %s", first, sent);
-    } else {
+    } else if (sent.event() == null) {
       order.sent(sent);
     }
   }
@@ -255,15 +285,17 @@ final class Oracle implements Judge {
     OutputRow row = sent.row();
     events.committed(sent);
     if (sent.early()) {
-      world.count("early");
-      long last = earlySeqs.getOrDefault(sent.id(), 0L);
+      world.count(sent.event() == null ? "early" : "record in an events topic");
       require(
-          row.seq() == last + 1
-              || (row.seq() > last && excuses.mayHaveLostParked(shard))
-              || (row.seq() > last && followsABase(sent)),
+          sent.event() != null || !hasEventsTopics || togglesEvents,
+          "in early despite an events topic: %s",
+          sent);
+      long last = (sent.event() == null ? earlySeqs : eventsSeqs).getOrDefault(sent.id(), 0L);
+      require(
+          row.seq() == last + 1 || (row.seq() > last && mayJumpEarly(sent, shard)),
           "early seq: %s",
           sent);
-      earlySeqs.put(sent.id(), row.seq());
+      (sent.event() == null ? earlySeqs : eventsSeqs).put(sent.id(), row.seq());
 
       return;
     }
@@ -342,6 +374,20 @@ final class Oracle implements Judge {
           row.commitMicros() == 0 ? IntStream.rangeClosed(since, present) : IntStream.of(named);
       compare(sent.id(), mirror, sent.lanes(), row.pos(), Share.WHOLE, possible);
     }
+  }
+
+  /** In an events topic, only a gap record may follow a jump, unless it is a lane's first. */
+  private boolean mayJumpEarly(Sent sent, int shard) {
+    boolean isExplained = excuses.mayHaveLostParked(shard) || followsABase(sent);
+    if (sent.event() == null) {
+      return isExplained || togglesEvents;
+    }
+    return sent.isGap()
+        ? isExplained
+            || togglesEvents
+            || excuses.hasEverLost(shard)
+            || excuses.hasBeenCopiedAfresh(sent.id().table())
+        : followsABase(sent) && !eventsSeqs.containsKey(sent.id());
   }
 
   private boolean mayBeCopiedAgain(TableName table) {
@@ -425,6 +471,7 @@ final class Oracle implements Judge {
             lane.gap() == null
                 || lane.gap().equals(earlier.gap())
                 || isJoining(earlier, lane)
+                || (togglesEvents && lane.gap().from() == 0)
                 || (lane.gap().from() == 0
                     && earlier.state() != TableState.LIVE
                     && (earlier.gap() == null
@@ -466,7 +513,7 @@ final class Oracle implements Judge {
         require(mirror.counts.isEmpty(), "rows are left below first_seq: %s", lane);
       }
       count(id, lane.seq());
-      long earlySeq = earlySeqs.getOrDefault(id, 0L);
+      long earlySeq = Math.max(earlySeqs.getOrDefault(id, 0L), eventsSeqs.getOrDefault(id, 0L));
 
       require(
           lane.earlySeq() <= earlySeq
@@ -629,11 +676,13 @@ final class Oracle implements Judge {
             Backups.of(mirrors, Mirror::copy),
             Backups.of(counted, Mirror::copy),
             Backups.of(earlySeqs, seq -> seq),
+            Backups.of(eventsSeqs, seq -> seq),
             Backups.of(histories, history -> history),
             events.backUp(),
             excuses.backUp());
     return () -> {
       earlySeqs.forEach((id, seq) -> undoneEarlySeqs.merge(id, seq, Math::max));
+      eventsSeqs.forEach((id, seq) -> undoneEarlySeqs.merge(id, seq, Math::max));
       Map<LaneId, Mirror> ahead = new HashMap<>(mirrors);
       steps.forEach(Runnable::run);
       ahead.forEach((id, was) -> {

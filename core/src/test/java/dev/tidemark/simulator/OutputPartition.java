@@ -58,7 +58,7 @@ final class OutputPartition {
   void lose(List<Oracle.Sent> records) {
     if (consumer != null) {
       records.forEach(consumer);
-      records.stream().filter(one -> !one.early()).forEach(this::noteHole);
+      records.stream().filter(OutputPartition::mustShowALoss).forEach(this::noteHole);
     }
   }
 
@@ -114,7 +114,7 @@ final class OutputPartition {
   void goBack(int offsets) {
     for (Stored lost : log.goBackTo(log.end() - offsets)) {
       elections++;
-      if (lost.record() != null && !lost.aborted() && !lost.record().early()) {
+      if (lost.record() != null && !lost.aborted() && mustShowALoss(lost.record())) {
         world.count("committed record lost");
         noteHole(lost.record());
       }
@@ -126,6 +126,10 @@ final class OutputPartition {
     holes.clear();
     log.recreate();
     topicId++;
+  }
+
+  private static boolean mustShowALoss(Oracle.Sent record) {
+    return !record.early() || record.event() != null;
   }
 
   private void noteHole(Oracle.Sent lost) {

@@ -161,6 +161,33 @@ record Setup(
         ignoresDrops);
   }
 
+  /** With an events topic for every table, or for none. */
+  Setup withEvents(boolean wanted) {
+    String line = "output.events = true\n";
+    String bare = toml.replace(line, "").replace("[output]\nevents = true\n", "[output]\n");
+    String text =
+        !wanted
+            ? bare
+            : hasFamilies() ? line + bare : bare.replace("[output]\n", "[output]\nevents = true\n");
+    return new Setup(
+        Config.parse(text),
+        text,
+        grows,
+        names,
+        nodes,
+        keyedRate,
+        rows,
+        chunkBytes,
+        mergerBudgetBytes,
+        splitBytes,
+        canTruncate,
+        ignoresDrops);
+  }
+
+  boolean hasEvents() {
+    return config.eventsTopics().areWanted();
+  }
+
   boolean allowsTruncateEvents() {
     return toml.contains("truncate_events = true");
   }

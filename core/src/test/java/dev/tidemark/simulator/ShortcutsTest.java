@@ -85,8 +85,19 @@ class ShortcutsTest {
         "copy.hasHadChanges()",
         "false",
         "model/progress/LaneProgress",
-        "frozen.earlySeq() == earlySeq",
+        "!frozen.changed()",
         "true"),
+    WRITE_ONLY_THE_FIRST_LANES_EVENTS(
+        "merge/merger/Merger", "isOwn || lane.writesEvents()", "isOwn"),
+    DEAL_OUT_THE_ROWS_OF_AN_EVENTS_TOPIC(
+        "merge/merger/LaneReporter", "&& !lane.writesEvents()", ""),
+    SPLIT_UPDATES_IN_AN_EVENTS_TOPIC(
+        "merge/merger/EventsWriter",
+        "!RecordLimit.admits(to.capture(), before, after)",
+        "before != null && after != null"),
+    SHOW_ONLY_THE_BEGINNING_OF_A_GAP("merge/merger/LaneState", "eventsWriter.owe(from, to);", ""),
+    WRITE_EVENTS_ON_TOP_OF_A_HOLE(
+        "merge/shard/HoleNotices", "merger.lostEvents(holes.topics());", ""),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneLifecycle",

@@ -38,7 +38,10 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
   }
 
   Item<Oracle.Sent> item(Oracle.Sent sent, long offset) {
-    Destination to = broker.destination(sent.id().table(), sent.early(), shard);
+    Destination to =
+        sent.event() != null
+            ? Broker.events(sent.placement())
+            : broker.destination(sent.id().table(), sent.early(), shard);
     Track track = new Track(to, sent.id().table().toString());
     return new Item<>(track, sent, broker.refusals.recordBytes, offset, offset + 1);
   }
@@ -216,6 +219,11 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
   @Override
   public Destination destination(LaneProgress lane) {
     return broker.destination(lane.placement().table(), false, shard);
+  }
+
+  @Override
+  public Optional<Destination> events(LaneProgress lane) {
+    return lane.eventsPlacement().map(Broker::events);
   }
 
   @Override

@@ -58,6 +58,7 @@ final class SimulatedProducer implements Takeover.Partitions {
     Set<Destination> all = new TreeSet<>();
     started.forEach(table -> all.add(broker.destination(table.table(), false, shard)));
     all.add(broker.destination(null, true, shard));
+    broker.eventsDestinations().stream().filter(to -> to.partition() == shard).forEach(all::add);
     return all;
   }
 

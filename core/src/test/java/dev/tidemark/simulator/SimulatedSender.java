@@ -63,7 +63,8 @@ final class SimulatedSender {
   /** As a full batch does, a record may leave before the next flush. */
   void write(Oracle.Sent record) {
     open.records.add(outlet.item(record, 0));
-    if (world.chance(0.05)) {
+    // Each turn can cost a wait, and events topics double the records at the same rate of writes.
+    if (world.chance(record.event() == null ? 0.05 : 0.01)) {
       flush();
     }
   }

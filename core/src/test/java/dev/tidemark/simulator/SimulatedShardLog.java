@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Journaled;
+import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
@@ -16,6 +17,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
+import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.Op;
@@ -158,8 +160,11 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
 
   @Override
   public void discard(Placement table, int lane) {
-    sender.discard(
-        new Track(broker.destination(table.table(), false, shard), table.table().toString()));
+    Destination to =
+        table.topic().endsWith(".events")
+            ? Broker.events(table)
+            : broker.destination(table.table(), false, shard);
+    sender.discard(new Track(to, table.table().toString()));
   }
 
   @Override
@@ -205,6 +210,27 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   @Override
   public void early(Lane lane, Change change) {
     send(lane, true, emission(change), RecordFlags.MORE, change.number());
+  }
+
+  @Override
+  public void event(Lane lane, Change change, RecordFlags ending) {
+    sendEvent(lane, emission(change), null, ending);
+  }
+
+  @Override
+  public void gap(Lane lane, EventsGap gap, RecordFlags ending) {
+    sendEvent(
+        lane,
+        new OutputRow(gap.seq(), gap.pos(), Op.ALTER, 0, null, null, 0, 0, null),
+        gap,
+        ending);
+  }
+
+  private void sendEvent(Lane lane, OutputRow row, EventsGap gap, RecordFlags ending) {
+    Capture capture = lane.capture();
+    Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
+    Oracle.Event event = new Oracle.Event(Math.max(1, lane.epoch()), gap);
+    sender.write(new Oracle.Sent(id, capture.placement(), true, row, ending, 0, event));
   }
 
   @Override

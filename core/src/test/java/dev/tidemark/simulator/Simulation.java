@@ -44,6 +44,7 @@ public final class Simulation {
     world = new World(seed);
     setup = Setup.draw(world, seed % 3 == 1);
     setup = seed % 7 == 5 ? setup.edited(setup.toml()) : setup;
+    setup = setup.withEvents(seed % 13 < 3);
     replacesTables = seed % 4 == 3;
     dropsKeys = seed % 3 == 0;
     hangsReads = seed % 11 < 3;
@@ -57,6 +58,7 @@ public final class Simulation {
             world, new Oracle(world, database, setup.canTruncate()), setup.config().shards());
     broker.keyOracle.allowsTruncateEvents = setup.allowsTruncateEvents();
     broker.oracle.ignoresDrops = setup.ignoresDrops();
+    broker.oracle.hasEventsTopics = setup.hasEvents();
 
     network = new Network(broker);
     application = new Application(world, database, setup.rows(), setup.keyedRate());
@@ -144,6 +146,9 @@ public final class Simulation {
                     Growing.restartInTurn(world, nodes, this::replace);
                   }));
     }
+    if (world.seed % 13 == 2 || world.seed % 13 == 3) {
+      world.after(world.random.nextInt(3000), this::toggleEvents);
+    }
     Faults faults = new Faults(this);
     faults.schedule();
     if (hangsReads) {
@@ -196,6 +201,13 @@ public final class Simulation {
     awaitLive();
   }
 
+  private void toggleEvents() {
+    world.count(setup.hasEvents() ? "events turned off" : "events turned on");
+    broker.oracle.togglesEvents = true;
+    setup = setup.withEvents(!setup.hasEvents());
+    Growing.restartInTurn(world, nodes, this::replace);
+  }
+
   private void awaitLive() {
     long calmMicros = database.micros();
     if (!world.runUntil(() -> isLive(calmMicros), HEALING_MILLIS)) {
@@ -229,6 +241,7 @@ public final class Simulation {
               ? placement.isPresent()
                   && lanes.size() == placement.get().lanes()
                   && lanes.stream().allMatch(lane -> lane.state() == TableState.LIVE)
+                  && lanes.stream().allMatch(lane -> (lane.events() != null) == setup.hasEvents())
               : lanes.stream()
                   .allMatch(lane ->
                       lane.state() == TableState.RETIRED

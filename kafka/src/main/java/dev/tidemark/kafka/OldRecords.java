@@ -111,6 +111,26 @@ final class OldRecords {
     return last;
   }
 
+  /** The offset after the table's last event up to this position, or zero if there is none. */
+  long eventsCut(Placement events, long pos, long seqBase) {
+    return offsetAfter(events, 0, record -> isUpTo(record, pos, seqBase));
+  }
+
+  /** The offset after the table's last event with one of these columns, or zero. */
+  long eventsCut(Placement events, Set<String> columns) {
+    AtomicLong cut = new AtomicLong();
+    if (!columns.isEmpty() && topics.exists(events.topic())) {
+      reads.all(
+          new TopicPartition(events.topic(), events.partition(0)),
+          record -> {
+            if (isOwn(record, events) && hasAny(record.value(), columns)) {
+              cut.set(record.offset() + 1);
+            }
+          });
+    }
+    return cut.get();
+  }
+
   /** By table, what it has below {@code cut}. */
   Map<String, Purge.Taken> below(TopicPartition partition, long cut) {
     Map<String, Purge.Taken> tables = new HashMap<>();

@@ -67,6 +67,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -318,7 +319,12 @@ public final class Pipeline implements Remains, AutoCloseable {
 
   @Override
   public void readoptTopics(List<Placement> placements) {
-    tables.readopt(placements);
+    Set<TableName> chosen = placements.stream().map(Placement::table).collect(Collectors.toSet());
+    tables.readopt(
+        Stream.concat(
+                placements.stream(),
+                eventsTopics().stream().filter(one -> chosen.contains(one.table())))
+            .toList());
   }
 
   /** See {@link TableTopicSet#withoutTheirTopics}. */
@@ -483,6 +489,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   private Set<String> named() {
     Set<String> all = new HashSet<>(names.fixed());
     placements().forEach(table -> all.add(table.topic()));
+    eventsTopics().forEach(events -> all.add(events.topic()));
     return all;
   }
 
@@ -490,6 +497,10 @@ public final class Pipeline implements Remains, AutoCloseable {
     return hasCatalog()
         ? catalog.history().stream().map(Catalog.Route::placement).toList()
         : List.of();
+  }
+
+  private List<Placement> eventsTopics() {
+    return hasCatalog() ? catalog.eventsTopics() : List.of();
   }
 
   private boolean hasCatalog() {

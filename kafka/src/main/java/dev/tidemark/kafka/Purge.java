@@ -60,7 +60,24 @@ public final class Purge {
 
   /** Adds the lane's records below this seq to what will be deleted. False if it has none. */
   public boolean includeBefore(Placement table, int lane, long firstSeq) {
-    long cut = old.cut(table, lane, firstSeq);
+    return include(table, lane, old.cut(table, lane, firstSeq));
+  }
+
+  /** Adds a table's events up to this position. Earlier epochs go whole. False if it has none. */
+  public boolean includeEvents(Placement events, long pos, long seqBase) {
+    return include(events, 0, old.eventsCut(events, pos, seqBase));
+  }
+
+  /** Adds a table's events up to the last that has one of these columns. False if none has. */
+  public boolean includeEventsWith(Placement events, Set<String> columns) {
+    return include(events, 0, old.eventsCut(events, columns));
+  }
+
+  public boolean hasEventsWith(Placement events, Set<String> columns) {
+    return old.eventsCut(events, columns) > 0;
+  }
+
+  private boolean include(Placement table, int lane, long cut) {
     TopicPartition partition = new TopicPartition(table.topic(), table.partition(lane));
     if (cut > 0) {
       for (Problem problem : tables.check(List.of(table.topic()))) {

@@ -252,6 +252,7 @@ public final class LiveWait implements AutoCloseable {
   private boolean isLive(LaneProgress lane, Session.Listing table) {
     return lane.state() == TableState.LIVE
         && lane.relation() == table.relation()
+        && config.hasItsEvents(lane, table.parents())
         && config
             .settings(table.name(), table.parents(), List.of(lane), evolves)
             .areInForce(lane.settings());

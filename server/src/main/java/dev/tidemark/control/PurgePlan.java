@@ -1,5 +1,6 @@
 package dev.tidemark.control;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
 import dev.tidemark.config.Config;
@@ -144,6 +145,25 @@ public final class PurgePlan {
       }
       if (!retired && (wanted.contains(table.table()) || below.containsKey(table.table()))) {
         live(table, lanes, below.getOrDefault(table.table(), 0L), lists, gates);
+      }
+    }
+    Map<TableName, List<TableName>> endedParents = new HashMap<>();
+    retirees.forEach(table -> endedParents.put(table.table(), table.parents()));
+    for (Placement events : catalog.eventsTopics()) {
+      TableName name = events.table();
+      List<TableName> parents = living.getOrDefault(name, events).parents();
+      if (!living.containsKey(name)) {
+        endedEvents(events, allDoubted, lists.of(name, endedParents.getOrDefault(name, parents)));
+        continue;
+      }
+      usedTopics.add(events.topic());
+      // An earlier table of the name had a gate of its own, so its records must tell.
+      boolean hasOwn =
+          below.containsKey(name)
+              && purge.includeEvents(events, requireNonNull(below.get(name)), seqBase);
+      if (hasOwn
+          || (reused.contains(name) && purge.includeEventsWith(events, lists.of(name, parents)))) {
+        exposed.add(name);
       }
     }
     // The blobs of a table that has only moved go by its own gate.
@@ -304,6 +324,24 @@ public final class PurgePlan {
     }
     includeEarly(table, Long.MAX_VALUE);
     doubtedNames.add(table.table());
+  }
+
+  /** Nothing can bring an ended table's events back, so they too are left to the operator. */
+  private void endedEvents(Placement events, boolean isDoubted, Set<String> listed) {
+    if (kept.contains(events.topic())
+        || !(isDoubted
+            ? purge.hasRecordsBefore(events, 0, Long.MAX_VALUE)
+            : purge.hasEventsWith(events, listed))) {
+      return;
+    }
+    if (discarded.contains(events.topic())) {
+      var _ = purge.includeEvents(events, Long.MAX_VALUE, seqBase);
+    } else {
+      endedTopics.add(events.topic());
+      if (!owed.isEmpty()) {
+        exposed.add(events.table());
+      }
+    }
   }
 
   /** For an ended table that only its own list concerns. Early and blobs can outlast its topic. */

@@ -54,6 +54,7 @@ public record Status(
    * @param map a {@link dev.tidemark.model.chunk.CopyMap}
    * @param scanPercent how much of a scan has been read, while that goes on; else zero
    * @param recopy why it is being read again, or is about to be; null in a first copy
+   * @param eventsTopic null unless it has one
    */
   public record Table(
       String name,
@@ -71,7 +72,8 @@ public record Status(
       String map,
       int scanPercent,
       LaneProgress.@Nullable Gap gap,
-      @Nullable Recopy recopy) {
+      @Nullable Recopy recopy,
+      @Nullable String eventsTopic) {
 
     @JsonProperty("recopy_note")
     public @Nullable String recopyNote() {

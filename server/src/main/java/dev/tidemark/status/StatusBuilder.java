@@ -208,9 +208,8 @@ final class StatusBuilder {
             map,
             own.isEmpty() ? 0 : own.getFirst().scanPercent(),
             first(own, LaneProgress::gap),
-            state == TableState.LIVE || state == TableState.FAILED
-                ? null
-                : recopy(placement, own)));
+            state == TableState.LIVE || state == TableState.FAILED ? null : recopy(placement, own),
+            first(own, lane -> lane.events() == null ? null : lane.events().topic())));
   }
 
   /** A table that moves gets new lanes, which know nothing of its past. */

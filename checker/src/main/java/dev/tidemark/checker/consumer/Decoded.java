@@ -31,7 +31,7 @@ public record Decoded(
     boolean half,
     Longs cells,
     @Nullable Alter alter) {
-  private static final Decoded TOMBSTONE =
+  static final Decoded TOMBSTONE =
       new Decoded("debezium", List.of(), Set.of(), true, false, new Longs(), null);
   private static final byte[] JSON_OPENING = "{\"seq\":".getBytes(UTF_8);
   private static final byte ARROW_OPENING = -1;

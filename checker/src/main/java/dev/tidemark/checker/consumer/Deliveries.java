@@ -108,6 +108,10 @@ public final class Deliveries {
   }
 
   private Decoded decode(Delivery delivery) {
+    Optional<Received> gap = delivery.gap();
+    if (gap.isPresent()) {
+      return Decoded.TOMBSTONE.with(List.of(gap.get()));
+    }
     String table = delivery.lane().table();
     Columns known = columns.get().get(table);
     Decoded decoded =
@@ -134,6 +138,9 @@ public final class Deliveries {
   }
 
   private Evidence.Topic topicOf(Delivery delivery) {
+    if (delivery.isInEventsTopic()) {
+      return Evidence.Topic.EVENTS;
+    }
     return delivery.record().topic().equals(earlyTopic)
         ? Evidence.Topic.EARLY
         : Evidence.Topic.TABLE;

@@ -7,8 +7,11 @@ import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.RowIdentity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A Kafka record of a table, as its headers name it.
@@ -28,6 +31,31 @@ public record Delivery(
         Long.parseLong(header(record, "seq")),
         optionalNumber(record, "part"),
         Long.parseLong(header(record, "pos")));
+  }
+
+  boolean isInEventsTopic() {
+    return record.headers().lastHeader("events") != null;
+  }
+
+  /** Empty unless it is a gap record. In json its value must say what its headers do. */
+  Optional<Received> gap() {
+    if (!isInEventsTopic() || record.headers().lastHeader("gap_from") == null) {
+      return Optional.empty();
+    }
+    long from = Long.parseLong(header(record, "gap_from"));
+    long to = Long.parseLong(header(record, "gap_to"));
+    if (record.value() != null) {
+      JsonNode value = JsonFormat.PARSERS.readTree(record.value());
+      Malformed.unless(
+          value.path("op").asString().equals("gap")
+              && List.of(seq, pos, from, to)
+                  .equals(
+                      Stream.of("seq", "pos", "from", "to")
+                          .map(name -> value.required(name).asLong())
+                          .toList()),
+          "its gap differs from that of its headers");
+    }
+    return Optional.of(Received.gap(seq, pos, from, to));
   }
 
   boolean agreesWith(Decoded decoded) {

@@ -39,6 +39,8 @@ public final class Progress {
   /** Where each lane stood whose shard has started blank, until it is started again. */
   private final Map<Evidence.LaneName, Long> ended = new HashMap<>();
 
+  private final Set<Evidence.LaneName> withEventsTopics = new HashSet<>();
+
   private int skips;
 
   /** At {@code wholePos}, every lane of the shard is known to have stood as last reported. */
@@ -113,6 +115,13 @@ public final class Progress {
               lane.path("alterations").asInt(0));
       if (said.seq() > 0) {
         topics.add(lane.required("topic").asString());
+      }
+      withEventsTopics.remove(name);
+      if (lane.has("events")) {
+        withEventsTopics.add(name);
+        if (said.earlySeq() > 0) {
+          topics.add(lane.at("/events/topic").asString());
+        }
       }
       timelineOf(lane).add(said);
       evidence.reported(name, said);
@@ -230,6 +239,7 @@ public final class Progress {
                   placement,
                   lanes.baseSeq(),
                   placement < own.lastKey(),
+                  withEventsTopics.contains(new Evidence.LaneName(name, placement, 0)),
                   lanes.timelines(),
                   reached,
                   existing.get(name)));

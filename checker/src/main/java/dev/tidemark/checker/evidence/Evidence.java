@@ -11,10 +11,11 @@ import tools.jackson.databind.JsonNode;
  * isolation level may each be fed by a thread of its own, but none of them during {@link #judge}.
  */
 public interface Evidence extends AutoCloseable {
-  /** Which of a lane's two runs of seq a record belongs to. */
+  /** Where a lane's record is. */
   enum Topic {
     TABLE,
-    EARLY
+    EARLY,
+    EVENTS
   }
 
   /** A table that moves gets the next {@code placement}, with lanes of its own. */
@@ -66,6 +67,7 @@ public interface Evidence extends AutoCloseable {
    *
    * @param baseSeq what its seqs count from
    * @param left whether the table has moved on from it
+   * @param hasEventsTopic as its latest report says
    * @param lanes each lane's timeline, by lane
    * @param reached the position that each lane's progress has reached
    * @param columns null for a dropped table, which is compared with the source only if DDL is
@@ -76,6 +78,7 @@ public interface Evidence extends AutoCloseable {
       int placement,
       long baseSeq,
       boolean left,
+      boolean hasEventsTopic,
       List<Timeline> lanes,
       List<Long> reached,
       @Nullable Columns columns) {

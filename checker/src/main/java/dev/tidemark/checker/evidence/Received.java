@@ -50,6 +50,16 @@ public record Received(
         seq, pos, count, before, after, 0, Digest.ZERO, true, false, false, Emptying.NONE);
   }
 
+  /** A gap record of an events topic. Its bounds take the place of the rows. */
+  public static Received gap(long seq, long pos, long from, long to) {
+    return new Received(seq, pos, 0, from, to, 0, Digest.ZERO, true, false, false, Emptying.NONE);
+  }
+
+  /** Only for a record of an events topic. */
+  public boolean isGap() {
+    return read && count == 0;
+  }
+
   public boolean isStep() {
     return read && before != RowIdentity.NONE;
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ClaimRules {
   private final Spool.Reader records;
   private final Spool.Reader early;
+  private final Spool.Reader events;
   private final List<Stretch> skipped;
   private final Causes causes;
   private final Consumer<String> broken;
@@ -30,6 +31,7 @@ final class ClaimRules {
 
   private @Nullable Received next;
   private @Nullable Received nextEarly;
+  private @Nullable Received nextEvent;
   private long seq;
   private long earlySeq;
   private long highestPos;
@@ -50,12 +52,14 @@ final class ClaimRules {
   ClaimRules(
       Spool.Reader records,
       Spool.Reader early,
+      Spool.Reader events,
       long base,
       List<Stretch> skipped,
       Causes causes,
       Consumer<String> broken) {
     this.records = records;
     this.early = early;
+    this.events = events;
     this.skipped = skipped;
     this.causes = causes;
     this.broken = broken;
@@ -64,6 +68,7 @@ final class ClaimRules {
     beginnings.put(base + 1, digest);
     next = Received.next(records);
     nextEarly = Received.next(early);
+    nextEvent = Received.next(events);
   }
 
   static void write(Report report, Spool.Tape claims) {
@@ -121,6 +126,12 @@ final class ClaimRules {
       earlySeq = nextEarly.seq();
       highestPos = Math.max(highestPos, nextEarly.pos());
     }
+    for (;
+        nextEvent != null && nextEvent.seq() <= claim.earlySeq();
+        nextEvent = Received.next(events)) {
+      earlySeq = Math.max(earlySeq, nextEvent.seq());
+      highestPos = Math.max(highestPos, nextEvent.pos());
+    }
     // When the table's seq jumps, early's moves with it at once, though it may get no record.
     if (claim.earlySeq() > earlySeq && LaneRules.anyEndsAt(skipped, claim.earlySeq())) {
       earlySeq = claim.earlySeq();
@@ -157,6 +168,7 @@ final class ClaimRules {
   private void requireRestAbove(long pos) {
     requireAbove(next, "seq", pos);
     requireAbove(nextEarly, "early seq", pos);
+    requireAbove(nextEvent, "events seq", pos);
   }
 
   private void requireAbove(@Nullable Received record, String id, long pos) {

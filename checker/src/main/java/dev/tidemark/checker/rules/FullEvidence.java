@@ -202,8 +202,18 @@ public final class FullEvidence implements Evidence {
             read(histories, table.name()),
             cursors,
             rowLanes,
+            table.hasEventsTopic() ? eventsRules(table, inTable) : null,
             inTable);
     return replay.run().plus(new Totals(0, 0, 0, resends));
+  }
+
+  private EventsTopicRules eventsRules(Table table, Consumer<String> inTable) {
+    Run events = new Run(table.lane(0), Topic.EVENTS);
+    return new EventsTopicRules(
+        read(records, events),
+        read(records, events),
+        table.baseSeq(),
+        text -> inTable.accept("events: " + text));
   }
 
   /** The positions whose changes belong to this placement. A first schema tells of each move. */
@@ -240,8 +250,15 @@ public final class FullEvidence implements Evidence {
             skipped,
             timeline.firstOfEpoch() != null,
             inEarly);
+    Run events = new Run(lane, Topic.EVENTS);
     new ClaimRules(
-            read(records, main), read(records, early), table.baseSeq(), skipped, causes, inMain)
+            read(records, main),
+            read(records, early),
+            read(records, events),
+            table.baseSeq(),
+            skipped,
+            causes,
+            inMain)
         .check(read(claims, lane), timeline, reached);
     SchemaRules described = new SchemaRules(schemas.getOrDefault(lane, List.of()), causes, inMain);
     described.checkRecords(appearance(main));
@@ -259,7 +276,13 @@ public final class FullEvidence implements Evidence {
     return ResendRules.check(
             read(committed, main), read(uncommitted, main), skipped, mayRunAhead, inMain)
         + ResendRules.check(
-            read(committed, early), read(uncommitted, early), earlySkipped, mayRunAhead, inEarly);
+            read(committed, early), read(uncommitted, early), earlySkipped, mayRunAhead, inEarly)
+        + ResendRules.check(
+            read(committed, events),
+            read(uncommitted, events),
+            EventsTopicRules.skipped(read(records, events)),
+            mayRunAhead,
+            text -> inMain.accept("events: " + text));
   }
 
   private <K> Spool.Reader read(Map<K, Spool.Tape> tapes, K key) {

@@ -30,6 +30,7 @@ final class Replay {
   private final Set<Stretch> gaps = new LinkedHashSet<>();
   private final RowRules rows;
   private final BusinessEvents events;
+  private final @Nullable EventsTopicRules eventsTopic;
   private final boolean compacted;
   private final BitSet live = new BitSet();
 
@@ -45,7 +46,9 @@ final class Replay {
       Spool.Reader history,
       List<LaneCursor> lanes,
       RowLanes rowLanes,
+      @Nullable EventsTopicRules eventsTopic,
       Consumer<String> broken) {
+    this.eventsTopic = eventsTopic;
     this.table = table;
     this.tenure = tenure;
     this.history = history;
@@ -81,7 +84,8 @@ final class Replay {
       step(pos);
     }
     step(horizon);
-    Evidence.Totals totals = rows.totals(events.owedAndTold());
+    Evidence.Totals totals =
+        rows.totals(eventsTopic == null ? events.owedAndTold() : eventsTopic.matched());
     return table.left() ? new Evidence.Totals(0, 0, totals.events(), 0) : totals;
   }
 
@@ -100,10 +104,14 @@ final class Replay {
           rows.forgetPosition();
         });
     lane.takeEarly(record -> record.seq() <= first.earlySeq(), _ -> {});
+    if (eventsTopic != null && index == 0) {
+      eventsTopic.skipThrough(first.earlySeq());
+    }
   }
 
   private long nextPos() {
     long pos = nextChange == null ? Long.MAX_VALUE : nextChange.pos();
+    pos = eventsTopic == null ? pos : Math.min(pos, eventsTopic.nextPos());
     for (LaneCursor lane : lanes) {
       pos = Math.min(pos, lane.nextPos());
     }
@@ -118,6 +126,9 @@ final class Replay {
       emptied |= nextChange.kind() == SourceChange.Kind.TRUNCATE;
       if (own && nextChange.kind() == SourceChange.Kind.WRITE) {
         events.happened(nextChange);
+      }
+      if (own && eventsTopic != null) {
+        eventsTopic.happened(nextChange);
       }
     }
     boolean hidden = causes.declares(Causes.Kind.HIDDEN_DDL, table.name(), pos);
@@ -145,6 +156,8 @@ final class Replay {
       boolean moved =
           table.placement() > 0 && lanes.stream().noneMatch(lane -> lane.disclaims(pos));
       judgeEvents(pos, owed || moved || pos > startPos);
+    } else if (eventsTopic != null) {
+      eventsTopic.check(pos, false, false);
     }
     rows.forgetPosition();
     events.clear();
@@ -177,6 +190,9 @@ final class Replay {
     lane.takeEarly(
         record -> record.pos() <= pos,
         record -> {
+          if (eventsTopic != null && !Stretch.anyHolds(gaps, record.pos())) {
+            broken.accept("early has seq " + record.seq() + " of a table with an events topic");
+          }
           if (!record.truncates()) {
             events.told(record);
           }
@@ -186,6 +202,14 @@ final class Replay {
 
   /** A gap that is announced only later is too late for a consumer that has gone past it. */
   private void judgeEvents(long pos, boolean owed) {
+    if (eventsTopic != null) {
+      // A gap that is still open has only the record of its beginning.
+      Report last = table.lanes().getFirst().latest();
+      boolean isOpen = last != null && pos > last.eventsTo();
+      eventsTopic.check(pos, true, owed && !isOpen);
+      var _ = events.check(pos, false, broken);
+      return;
+    }
     boolean inGap = Stretch.anyHolds(gaps, pos);
     boolean missing = events.check(pos, owed && !inGap, broken);
     if (missing && owed && inGap && lanes.stream().noneMatch(lane -> lane.disclaims(pos))) {

@@ -63,7 +63,7 @@ public record Migration(String sql, String schema, List<String> tables) {
 
   static void deliver(String message, SourceLog.Sink sink) {
     Rows logged = JsonMapper.shared().readValue(message, Rows.class);
-    sink.write(logged.table(), RowIdentity.NONE, RowIdentity.NONE);
+    sink.rewritten(logged.table(), RowIdentity.NONE);
     logged.rows().forEach(row -> sink.rewritten(logged.table(), row));
   }
 }

@@ -154,9 +154,9 @@ public final class Recorder implements SourceLog.Sink, AutoCloseable {
         if (before == RowIdentity.NONE && after == RowIdentity.NONE) {
           kind = SourceChange.Kind.TRUNCATE;
         }
+        long identity = rewritten.get(index) ? 0 : commit.identity();
         evidence.source(
-            tables.get(index),
-            new SourceChange(commit.pos(), kind, before, after, commit.identity()));
+            tables.get(index), new SourceChange(commit.pos(), kind, before, after, identity));
       }
     }
     long total = changes + index;

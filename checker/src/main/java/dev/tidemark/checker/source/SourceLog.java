@@ -15,7 +15,9 @@ public interface SourceLog extends AutoCloseable {
 
   /** Takes the writes of each transaction, and then its commit. */
   interface Sink extends Writes {
-    /** After a truncate, DDL has put this row into the table. It is no business event. */
+    /**
+     * DDL has put this row into the table, or with none has emptied it. That is no business event.
+     */
     void rewritten(String table, long row);
 
     void commit(long pos, long txid, long commitMicros);

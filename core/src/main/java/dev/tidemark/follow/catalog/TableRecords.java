@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the writes of tables' records add up to. All who meet them in one order agree. */
@@ -21,6 +22,9 @@ public final class TableRecords {
 
   /** The first placement in each topic, by the name that Kafka sees. */
   private final Map<String, Placement> takenTopics = new HashMap<>();
+
+  /** The same for events topics, none of which is among those. */
+  private final Map<String, Placement> eventsTopics = new HashMap<>();
 
   /** Like a topic's claim, this outlasts the record that brought it. */
   private final Set<KeyedTopic> keyedTopics = new LinkedHashSet<>();
@@ -50,7 +54,7 @@ public final class TableRecords {
     if (record.version() == (last == null ? 0 : last.version()) + 1) {
       boolean placed = last != null && last.placement().version() == record.placement().version();
       records.remove(record.name());
-      put(placed ? record : record.withTopic(reserve(record)));
+      put(reserveEventsTopics(placed ? record : record.withTopic(reserve(record))));
     }
   }
 
@@ -58,12 +62,14 @@ public final class TableRecords {
   public void restore(Collection<TableRecord> saved, Collection<KeyedTopic> keyed) {
     records.clear();
     takenTopics.clear();
+    eventsTopics.clear();
     keyedTopics.clear();
     keyedTopics.addAll(keyed);
     for (TableRecord record : saved) {
       put(record);
       record.earlier().forEach(this::reserve);
       reserve(record);
+      var _ = reserveEventsTopics(record);
     }
   }
 
@@ -93,11 +99,32 @@ public final class TableRecords {
    * to share a topic get the same suffix.
    */
   private String reserve(Placement wanted) {
+    return reserve(wanted, takenTopics, eventsTopics, TableRecords::mayShare);
+  }
+
+  private TableRecord reserveEventsTopics(TableRecord record) {
+    BiPredicate<Placement, Placement> mayShare =
+        (first, later) -> mayShare(first, later) && (first.shared() || first.equals(later));
+    return record.eventsTopics().isEmpty()
+        ? record
+        : record.withEventsTopics(
+            record.eventsTopics().stream()
+                .map(one -> one.withTopic(reserve(one, eventsTopics, takenTopics, mayShare)))
+                .toList());
+  }
+
+  private static String reserve(
+      Placement wanted,
+      Map<String, Placement> ofItsKind,
+      Map<String, Placement> others,
+      BiPredicate<Placement, Placement> mayShare) {
     String owner = wanted.shared() ? wanted.topic() : wanted.table().toString();
     Placement placed = wanted;
     for (int attempt = 0; ; attempt++) {
-      Placement first = takenTopics.putIfAbsent(TopicTemplate.asKafkaSees(placed.topic()), placed);
-      if (first == null || mayShare(first, placed)) {
+      String seen = TopicTemplate.asKafkaSees(placed.topic());
+      Placement holder = placed;
+      if (!others.containsKey(seen)
+          && mayShare.test(ofItsKind.computeIfAbsent(seen, _ -> holder), placed)) {
         return placed.topic();
       }
       placed = wanted.withTopic(TopicTemplate.withSuffix(wanted.topic(), owner, attempt));

@@ -10,6 +10,7 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -107,6 +108,20 @@ public interface Catalog extends GateStore {
   /** What the relay must follow, by the records. */
   default List<Route> routes() {
     return tables().values().stream().flatMap(Route::of).toList();
+  }
+
+  /** The placements in whose topics a table that has a route may write, its events included. */
+  default List<Placement> topics() {
+    return tables().values().stream()
+        .filter(table -> Route.of(table).findAny().isPresent())
+        .flatMap(table ->
+            Stream.concat(Route.of(table).map(Route::placement), table.eventsTopics().stream()))
+        .toList();
+  }
+
+  /** Every events topic that a table has asked for, as {@link EventsTopic#placement}. */
+  default List<Placement> eventsTopics() {
+    return tables().values().stream().flatMap(table -> table.eventsTopics().stream()).toList();
   }
 
   /** Adds routes, and returns them with the placements in force. */

@@ -107,7 +107,10 @@ public final class Delivery<R> {
       Set<Destination> inUse = new HashSet<>(Set.of(outlet.early(), outlet.parked()));
       corrected.lanes().stream()
           .filter(lane -> lane.state() != TableState.RETIRED)
-          .forEach(lane -> inUse.add(outlet.destination(lane)));
+          .forEach(lane -> {
+            inUse.add(outlet.destination(lane));
+            outlet.events(lane).ifPresent(inUse::add);
+          });
       used.set(inUse);
     }
     return corrected;

@@ -79,6 +79,11 @@ public interface Outlet<R> {
     return new Destination(lane.placement().topic(), lane.placement().partition(lane.lane()));
   }
 
+  /** Where the lane's events go, if it writes its table's events topic. */
+  default Optional<Destination> events(LaneProgress lane) {
+    return lane.eventsPlacement().map(own -> new Destination(own.topic(), own.partition(0)));
+  }
+
   /** Decides only when a topic is tried or looked at again. */
   long nowMillis();
 }

@@ -38,7 +38,8 @@ record ParkedLanes(
 
   private LaneProgress correct(LaneProgress lane) {
     List<Backlog> own =
-        Stream.of(outlet.destination(lane), outlet.early())
+        Stream.concat(
+                Stream.of(outlet.destination(lane), outlet.early()), outlet.events(lane).stream())
             .map(to -> backlogs.get(new Track(to, lane.placement().table().toString())))
             .filter(Objects::nonNull)
             .toList();

@@ -12,7 +12,7 @@ final class Damage {
     lane.output.note(new Count.Lost(cause, lane.shard.pos(), true));
   }
 
-  /** Its changes above {@code soundPos} may have no events. */
+  /** Its records above {@code soundPos} may be lost. */
   static void abandon(LaneState lane, String cause, long soundPos) {
     lane.output.emitter.release(RecordFlags.LAST);
     if (lane.work() instanceof Work.Retired
@@ -21,7 +21,12 @@ final class Damage {
         && lane.output.emitter.save().digest().holdsNoRows()) {
       oweRowsAgain(lane.output);
     }
-    lane.interrupt(soundPos);
+    if (lane.eventsTopic() == null) {
+      lane.interrupt(soundPos);
+    } else {
+      // Its events are not among the lost records.
+      lane.doubtSince(soundPos);
+    }
     if (!(lane.output.count() instanceof Count.Lost)) {
       String reason = cause + "; run tidemark resnapshot --fresh";
       lane.output.note(new Count.Lost(reason, lane.shard.pos(), false));

@@ -39,7 +39,9 @@ record Evolution(Alteration alteration, Capture next) {
    */
   private static Optional<Evolution> byKey(Capture old, Capture start) {
     Shape shape = start.shape();
-    Capture next = new Capture(shape, old.placement(), old.settings(), List.of(), start.hashes());
+    Capture next =
+        new Capture(shape, old.placement(), old.settings(), List.of(), start.hashes())
+            .withEvents(old.events());
     boolean keepsKeys =
         old.sinkKey().isPresent() && !old.isLeftBy(shape) && next.dealsByNamesOf(old);
     return Alteration.byNames(old.shape(), shape)

@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -27,6 +28,7 @@ final class FreshCopies {
     if (discards(lane, fresh)) {
       abandon(lane, fresh);
       lane.shard.output.discard(lane.placement, lane.index);
+      discardEvents(lane, fresh);
     }
 
     long base = base(output.emitter.save(), fresh);
@@ -73,6 +75,15 @@ final class FreshCopies {
       abandon(other, fresh);
     } else {
       other.announceGap(requireNonNull(fresh.parkedPos()), lane.shard.pos());
+    }
+    discardEvents(other, fresh);
+  }
+
+  private static void discardEvents(LaneState lane, Mark.FreshCopy fresh) {
+    EventsTopic events = lane.eventsTopic();
+    if (events != null && lane.writesEvents()) {
+      lane.shard.output.discard(events.placement(lane.placement), 0);
+      lane.announceGap(requireNonNull(fresh.parkedPos()), lane.shard.pos());
     }
   }
 

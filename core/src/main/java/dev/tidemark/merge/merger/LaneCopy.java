@@ -129,6 +129,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
   private final LaneState lane;
   private final ShardContext shard;
   private final Terms terms;
+  private LaneProgress.Frozen frozen;
   private final Capture capture;
   private final ValueAxis axis;
   private final Coverage coverage;
@@ -159,6 +160,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     this.windows = windows;
     terms = saved.terms();
     mode = terms.mode();
+    frozen = terms.frozen();
     estimatedBytes = terms.estimatedBytes();
     estimatedRows = terms.estimatedRows();
     axis = new ValueAxis(this.capture);
@@ -175,7 +177,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   Saved save() {
     return new Saved(
-        new Terms(terms.generation(), mode, terms.frozen(), estimatedBytes, estimatedRows),
+        new Terms(terms.generation(), mode, frozen, estimatedBytes, estimatedRows),
         barrier,
         pastBarrier,
         regions,
@@ -211,7 +213,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
   }
 
   LaneProgress.Frozen frozen() {
-    return terms.frozen();
+    return frozen;
   }
 
   /** Whether pages of this file can be compared with those that it has met. Zero is no file. */
@@ -283,7 +285,13 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   /** Whether an uncovered row has changed in this generation. */
   boolean hasHadChanges() {
-    return lane.output.emitter.save().earlySeq() != terms.frozen().earlySeq();
+    return frozen.changed();
+  }
+
+  void noteChange() {
+    if (!frozen.changed()) {
+      frozen = new LaneProgress.Frozen(frozen.lastSeq(), frozen.digest(), true);
+    }
   }
 
   boolean counts(Mark.High high) {

@@ -14,8 +14,6 @@ import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,31 +42,17 @@ final class LaneEmitter {
     }
   }
 
-  private final class HeldChange implements Consumer<RecordFlags> {
-    private final Lane lane;
-    private final Change change;
-
-    HeldChange(Lane lane, Change change) {
-      this.lane = shard.stamp(lane);
-      this.change = numbered(lane, change);
-    }
-
-    @Override
-    public void accept(RecordFlags ending) {
-      shard.output.change(lane, change, ending);
-    }
-  }
-
   private final ShardContext shard;
+  private final HeldRecord held;
   private long seq;
   private long earlySeq;
   private long firstSeq;
   private Digest digest;
   private boolean largeRows;
-  private @Nullable Consumer<RecordFlags> held;
 
   LaneEmitter(ShardContext shard, Saved saved) {
     this.shard = shard;
+    held = new HeldRecord((lane, change, ending) -> shard.output.change(lane, change, ending));
     restore(saved);
   }
 
@@ -95,7 +79,7 @@ final class LaneEmitter {
     digest = after == null ? digest : digest.plus(after, 1);
     largeRows = largeRows || (after != null && LargeRow.isNearlyOne(after));
     Change change = inTransaction(take(1), before, after, origin);
-    hold(new HeldChange(lane, otherHalf == null ? change : change.withOtherHalf(otherHalf)));
+    hold(lane, otherHalf == null ? change : change.withOtherHalf(otherHalf));
   }
 
   /** A repair's replacement of one row by another, which no source transaction made. */
@@ -104,13 +88,22 @@ final class LaneEmitter {
     largeRows = largeRows || LargeRow.isNearlyOne(after);
     Change change =
         new Change(take(1), shard.pos(), before, after, 0, micros(), Change.Origin.REPAIR);
-    hold(new HeldChange(lane, change));
+    hold(lane, change);
   }
 
   void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
-    shard.emitted++;
-    Change change = inTransaction(++earlySeq, before, after, null);
+    Change change = earlyChange(before, after);
     shard.output.early(shard.stamp(lane), numbered(lane, change.following(seq)));
+  }
+
+  /** A change of the present transaction with the next early seq. */
+  Change earlyChange(@Nullable Slice before, @Nullable Slice after) {
+    return inTransaction(takeEarly(), before, after, null);
+  }
+
+  long takeEarly() {
+    shard.emitted++;
+    return ++earlySeq;
   }
 
   void rows(Lane lane, Segment rows, Change.@Nullable Origin origin) {
@@ -121,7 +114,7 @@ final class LaneEmitter {
     CopiedRows copied =
         new CopiedRows(first, shard.pos(), micros(), rows, origin, shard.number(lane, false));
     Lane present = shard.stamp(lane);
-    hold(ending -> shard.output.rows(present, copied, ending));
+    held.hold(ending -> shard.output.rows(present, copied, ending));
   }
 
   /** {@code why} is null for the source's own truncate. */
@@ -130,7 +123,7 @@ final class LaneEmitter {
         why == null
             ? inTransaction(take(1), null, null, null)
             : new Change(take(1), shard.pos(), null, null, 0, micros(), why);
-    hold(new HeldChange(lane, change));
+    hold(lane, change);
   }
 
   /**
@@ -140,7 +133,7 @@ final class LaneEmitter {
     digest = seq < firstSeq ? digest : digest.altered();
     schema(lane.altered(alteration), null);
     if (lane.capture().settings().format().hasAlter()) {
-      hold(new HeldChange(lane, Change.altering(take(1), shard.pos(), alteration)));
+      hold(lane, Change.altering(take(1), shard.pos(), alteration));
     }
   }
 
@@ -185,31 +178,16 @@ final class LaneEmitter {
     seq += STRAY_SEQS;
   }
 
-  /**
-   * A held change is a view of its batch. A transaction can leave one in each of thousands of
-   * lanes, each of another batch, so small ones are copied and large ones go to disk.
-   */
+  void skipEarlyStrays() {
+    earlySeq += STRAY_SEQS;
+  }
+
   void park() {
-    if (held instanceof HeldChange heldChange) {
-      Lane lane = heldChange.lane;
-      Change bare = heldChange.change.withImages(null, null).withOtherHalf(null);
-      Supplier<@Nullable Slice> before = shard.spills.park(heldChange.change.before());
-      Supplier<@Nullable Slice> after = shard.spills.park(heldChange.change.after());
-      Supplier<@Nullable Slice> other = shard.spills.park(heldChange.change.otherHalf());
-      held =
-          ending ->
-              shard.output.change(
-                  lane,
-                  bare.withImages(before.get(), after.get()).withOtherHalf(other.get()),
-                  ending);
-    }
+    held.park(shard.spills);
   }
 
   void release(RecordFlags ending) {
-    if (held != null) {
-      held.accept(ending);
-      held = null;
-    }
+    held.release(ending);
   }
 
   private Change numbered(Lane lane, Change change) {
@@ -218,9 +196,8 @@ final class LaneEmitter {
     return number == 0 ? change : change.numbered(number);
   }
 
-  private void hold(Consumer<RecordFlags> record) {
-    release(RecordFlags.MORE);
-    held = record;
+  private void hold(Lane lane, Change change) {
+    held.hold(shard.stamp(lane), numbered(lane, change));
   }
 
   /** A record that no source transaction made has the time of its mark, which a replay repeats. */

@@ -28,6 +28,7 @@ final class LaneLifecycle {
     if (!lane.events().following() && !lane.events().left(Events.Departure.MOVED)) {
       lane.note(new Events.Birth(created.capture().shape().relation(), false, true));
       lane.note(Events.Simple.MOVE);
+      lane.eventsWriter.handOver();
     }
   }
 

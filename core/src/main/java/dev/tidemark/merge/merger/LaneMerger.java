@@ -58,7 +58,17 @@ final class LaneMerger {
     } else if (change.before().hasRawCharacters() || change.after().hasRawCharacters()) {
       lane.unfollow();
       throw RawCharacters.found();
-    } else if (!RecordLimit.admits(capture, row.before(), row.after())) {
+    } else {
+      merge(lane, capture, change);
+    }
+  }
+
+  private static void merge(LaneState lane, Capture capture, Row change) {
+    Entry.Row row = change.entry();
+    if (lane.writesEvents()) {
+      lane.eventsWriter.change(row.before(), row.after());
+    }
+    if (!RecordLimit.admits(capture, row.before(), row.after())) {
       halves(lane, new Row(row, change.before(), new HashedImage(null)));
       halves(lane, new Row(row, new HashedImage(null), change.after()));
     } else if (lane.isLive() && lane.placement.lanes() == 1) {
@@ -177,7 +187,7 @@ final class LaneMerger {
     boolean early = keepIfUncovered(lane, before, -1);
     early |= keepIfUncovered(lane, after, 1);
     if (early) {
-      emitter.early(lane.table().early(), image(before, true), image(after, true));
+      lane.emitEarly(image(before, true), image(after, true));
     }
     if (image(before, false) != null || image(after, false) != null) {
       Change.Origin origin = early ? Change.Origin.BOUNDARY : null;
@@ -225,6 +235,7 @@ final class LaneMerger {
     if (copy != null) {
       copy.windows.add(half.hash(), count, half.located());
       copy.weigh(count, half.image());
+      copy.noteChange();
     }
     return true;
   }

@@ -69,6 +69,7 @@ final class LaneOutput {
   final LaneEmitter emitter;
 
   private final int index;
+  private final EventsWriter events;
   private final long ownSeq;
   private final long debtRelation;
   private @Nullable Lane lane;
@@ -81,7 +82,8 @@ final class LaneOutput {
   private boolean isLeft;
   private @Nullable Origin removal;
 
-  LaneOutput(ShardContext shard, int index, Saved saved) {
+  LaneOutput(ShardContext shard, int index, Saved saved, EventsWriter events) {
+    this.events = events;
     this.index = index;
     emitter = new LaneEmitter(shard, saved.emitter());
     inherited = saved.inherited();
@@ -343,9 +345,14 @@ final class LaneOutput {
     }
   }
 
+  /** A fresh copy sends no event again, so an events topic goes on if its seq is known. */
   void jumpEarly() {
-    if (count instanceof Count.GivenUp given) {
+    boolean goesOn = isStarted() && !isInherited() && events.hasTopic();
+    if (count instanceof Count.GivenUp given
+        && !goesOn
+        && given.seqBase() > emitter.save().earlySeq()) {
       emitter.raiseEarlySeq(given.seqBase());
+      events.noteJump();
     }
   }
 

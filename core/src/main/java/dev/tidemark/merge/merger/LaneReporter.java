@@ -63,7 +63,8 @@ final class LaneReporter {
         lane.output.isLeft(),
         disowned && relation == 0 ? lane.output.owner() : 0,
         copy != null && copy.capture().byPage(),
-        lane.recopy());
+        lane.recopy(),
+        lane.eventsTopic());
   }
 
   private static boolean awaitsItsJump(LaneState lane) {
@@ -79,6 +80,7 @@ final class LaneReporter {
     }
     Shape shape = lane.table().capture().shape();
     return lane.placement.lanes() > 1
+            && !lane.writesEvents()
             && lane.follows(shape.relation())
             && lane.isKnownToBeAttached()
         ? new LaneProgress.Intake(

@@ -42,6 +42,9 @@ final class LaneRetirer {
         }
       }
     }
+    if (retire.moves()) {
+      lane.eventsWriter.handOver();
+    }
     if (retire.moves() && lane.work() instanceof Work.Retired) {
       // The next placement has higher seqs, and may emit in this transaction too.
       output.emitter.release(LaneMerger.ending(lane));

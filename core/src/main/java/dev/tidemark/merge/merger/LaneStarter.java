@@ -24,9 +24,14 @@ final class LaneStarter {
   private LaneStarter() {}
 
   static void start(LaneState lane, Mark.Start start) {
-    if (start.epoch() == lane.shard.epoch) {
+    if (start.epoch() != lane.shard.epoch) {
+      return;
+    }
+    if (!start.onlyEvents()) {
       obey(lane, start);
       takeLaneColumns(lane, start.capture());
+    } else if (lane.follows(start.relation())) {
+      lane.redirectEvents(start.capture().events());
     }
   }
 
@@ -48,7 +53,9 @@ final class LaneStarter {
       // Since the start was decided, DDL may have put a namesake in a column's place.
       RowHashes hashes =
           next.hashes() == null ? null : next.hashes().atSamePlaces(next.shape(), own.shape());
-      lane.setTable(new Capture(own.shape(), own.placement(), settings, List.of(), hashes));
+      lane.setTable(
+          new Capture(own.shape(), own.placement(), settings, List.of(), hashes)
+              .withEvents(own.events()));
     }
   }
 
@@ -59,6 +66,7 @@ final class LaneStarter {
     }
     LaneOutput output = lane.output;
     Capture next = start.capture();
+
     Optional<String> objection = output.obstacle().or(() -> schemaObjection(lane, start));
     if (objection.isPresent()) {
       lane.stop(objection.get());
@@ -119,6 +127,7 @@ final class LaneStarter {
     boolean forgiven = !output.isStarted() && output.rows().dropped();
     if ((!lane.hasTable() || forgiven) && base > output.emitter.save().seq()) {
       output.giveUp(base, false);
+
       return true;
     }
     if (start.seqBase() > 0

@@ -3,11 +3,13 @@ package dev.tidemark.merge.merger;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
@@ -37,8 +39,12 @@ final class LaneState {
       long pos,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Description latest) {}
 
-  /** The table with what is derived from it for each change. */
-  record Table(Capture capture, Lane early, RowHasher hasher) {}
+  /**
+   * The table with what is derived from it for each change.
+   *
+   * @param events null unless this lane writes the table's events topic
+   */
+  record Table(Capture capture, Lane early, @Nullable Lane events, RowHasher hasher) {}
 
   final ShardContext shard;
   final Placement placement;
@@ -46,6 +52,7 @@ final class LaneState {
   final int index;
   final LaneOutput output;
   final Gaps gaps;
+  final EventsWriter eventsWriter;
 
   /** Whether the current transaction, and whether any since the last report, has touched it. */
   boolean touched;
@@ -71,8 +78,10 @@ final class LaneState {
     placement = saved.placement();
     slot = new Placement.Slot(placement.id(), saved.rank());
     index = placement.lanesIn(shard.index).get(saved.rank() - placement.firstRank());
-    output = new LaneOutput(shard, index, saved.output());
+    eventsWriter = new EventsWriter(this, saved.eventsWriter());
+    output = new LaneOutput(shard, index, saved.output(), eventsWriter);
     gaps = new Gaps(saved.gap());
+
     work = saved.work();
     generation = saved.generation();
     events = saved.events();
@@ -108,7 +117,16 @@ final class LaneState {
         overwritten,
         slot.rank(),
         stoppedPos,
-        recopy);
+        recopy,
+        eventsWriter.save());
+  }
+
+  void touch() {
+    unreported = true;
+    if (!touched) {
+      touched = true;
+      shard.touched.add(this);
+    }
   }
 
   Work work() {
@@ -198,6 +216,10 @@ final class LaneState {
     Events.Outcome outcome = events.after(fact, shard.pos());
     // What a saved lane says of its events then holds up to the last commit.
     shard.mustSave |= outcome.next().getClass() != events.getClass();
+    if (events.following() && outcome.next() instanceof Events.Missing missing) {
+      // The gap may last until an operator acts, so an events topic shows its beginning at once.
+      eventsWriter.owe(missing.to(), shard.pos());
+    }
     events = outcome.next();
     if (outcome.gap()) {
       announceGap(from, shard.pos());
@@ -212,6 +234,7 @@ final class LaneState {
   void announceGap(long from, long to) {
     shard.mustSave = true;
     gaps.announce(from, to);
+    eventsWriter.owe(from, to);
   }
 
   /**
@@ -220,6 +243,11 @@ final class LaneState {
    */
   void interrupt(long pos) {
     note(new Events.Break(pos));
+    doubtSince(pos);
+  }
+
+  /** As {@link #interrupt}, but it goes on following its table. */
+  void doubtSince(long pos) {
     if (pos < generation) {
       output.note(Rows.Fact.UNDONE);
     }
@@ -250,11 +278,50 @@ final class LaneState {
       note(Events.Simple.RENAME);
     }
     note(how);
+    announceOtherEvents(capture.events());
     dropCopies();
     setTable(capture);
     watch = null;
     if (capture.shape().attachment() != null) {
       confirmAttachment(capture.shape().relation());
+    }
+  }
+
+  /** Its table's events go here from now on, and nothing else changes. */
+  void redirectEvents(@Nullable EventsTopic next) {
+    announceOtherEvents(next);
+    setTable(table().capture().withEvents(next));
+    if (output.isStarted()) {
+      output.setCapture(output.capture().withEvents(next));
+    }
+    shard.mustSave = true;
+  }
+
+  /** Where its events go from here on, the earlier ones are lacking. */
+  private void announceOtherEvents(@Nullable EventsTopic next) {
+    if (table != null && !topicOf(table.capture().events()).equals(topicOf(next))) {
+      announceGap(0, shard.pos());
+    }
+  }
+
+  private static Optional<String> topicOf(@Nullable EventsTopic events) {
+    return Optional.ofNullable(events).map(EventsTopic::topic);
+  }
+
+  /** That of the table which it follows, or has last followed. */
+  @Nullable EventsTopic eventsTopic() {
+    return table == null ? null : table.capture().events();
+  }
+
+  /** If so, it needs every change of its table, whichever lane has the row. */
+  boolean writesEvents() {
+    return table != null && table.events() != null;
+  }
+
+  /** For a change that its topic does not get. With an events topic, that has it already. */
+  void emitEarly(@Nullable Slice before, @Nullable Slice after) {
+    if (eventsTopic() == null) {
+      output.emitter.early(table().early(), before, after);
     }
   }
 
@@ -289,7 +356,9 @@ final class LaneState {
 
   /** A copy under way carries on, with its covered part and windows. */
   void setTable(Capture capture) {
-    table = new Table(capture, new Lane(capture, index), capture.hasher());
+    EventsTopic topic = capture.events();
+    Lane history = topic == null || index != 0 ? null : new Lane(topic.capture(capture), 0);
+    table = new Table(capture, new Lane(capture, index), history, capture.hasher());
     copy = copy == null ? null : copy.reshaped(capture);
   }
 
@@ -446,8 +515,7 @@ final class LaneState {
 
   private LaneCopy.Terms terms(LaneCopy.Mode mode, long bytes, long rows) {
     LaneEmitter.Saved emitted = output.emitter.save();
-    LaneProgress.Frozen frozen =
-        new LaneProgress.Frozen(emitted.seq(), emitted.digest(), emitted.earlySeq());
+    LaneProgress.Frozen frozen = new LaneProgress.Frozen(emitted.seq(), emitted.digest());
     return new LaneCopy.Terms(generation, mode, frozen, bytes, rows);
   }
 

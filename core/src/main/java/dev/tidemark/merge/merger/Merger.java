@@ -10,6 +10,7 @@ import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -34,7 +35,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final Siblings siblings;
   private final ShardGap gap;
   private final StagingFloor stagingFloor = new StagingFloor();
-  private final List<LaneState> touched = new ArrayList<>();
   private final RollCalls rollCalls = new RollCalls();
   private @Nullable Entry merging;
   private long changes;
@@ -55,6 +55,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     siblings = new Siblings(lanes, this::apply);
     gap = new ShardGap(state.gap());
     changes = state.changes();
+    lanes.all().stream().filter(lane -> lane.eventsWriter.owes()).forEach(LaneState::touch);
   }
 
   /** What a replay does has been logged before. */
@@ -100,7 +101,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** Kafka has lost early records. No row depends on those, so nothing is copied again. */
   public void lostEarly() {
     for (LaneState lane : lanes.all()) {
-      if (lane.output.emitter.save().earlySeq() > 0) {
+      if (lane.output.emitter.save().earlySeq() > 0 && lane.eventsTopic() == null) {
         shard.events.lostEarly(lane);
         lane.announceGap(0, Math.max(shard.pos(), shard.committedPos));
         lane.unreported = true;
@@ -108,6 +109,25 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         shard.mustSave = true;
       }
     }
+  }
+
+  /** Kafka has lost records of these topics. An events topic among them goes on after a gap. */
+  public void lostEvents(Set<String> topics) {
+    for (LaneState lane : lanes.all()) {
+      EventsTopic own = lane.eventsTopic();
+      if (own != null && lane.writesEvents() && topics.contains(own.topic())) {
+        long to = Math.max(shard.pos(), shard.committedPos);
+        shard.events.lostEvents(lane);
+        lane.announceGap(0, to);
+        lane.eventsWriter.lose(to);
+        eventful = true;
+      }
+    }
+  }
+
+  /** Between transactions, writes the gap records that a loss has called for. */
+  public void releaseEvents() {
+    shard.touched.forEach(lane -> lane.eventsWriter.release());
   }
 
   @Override
@@ -147,7 +167,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.events.gap(lanes.all().size(), from, to);
     shard.transaction = new Entry.Begin(to, 0, shard.transaction.commitMicros());
     for (LaneState lane : lanes.all()) {
-      touch(lane);
+      lane.touch();
       lane.interrupt(from);
       lane.announceGap(from, to);
     }
@@ -173,7 +193,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   /** Lets go of the batch that has just been merged, as its transaction goes on. */
   public void parkHeldChanges() {
-    touched.forEach(lane -> lane.output.emitter.park());
+    for (LaneState lane : shard.touched) {
+      lane.output.emitter.park();
+      lane.eventsWriter.park();
+    }
   }
 
   public MergerState save() {
@@ -302,9 +325,12 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     LaneMerger.Row hashed = new LaneMerger.Row(row);
     boolean merged = false;
     for (LaneState lane : lanes.of(row.relation())) {
-      if (lane.follows(row.relation()) && hashed.concerns(lane)) {
-        apply(lane, same -> LaneMerger.row(same, hashed));
-        merged = true;
+      if (lane.follows(row.relation())) {
+        boolean isOwn = hashed.concerns(lane);
+        if (isOwn || lane.writesEvents()) {
+          apply(lane, same -> LaneMerger.row(same, hashed));
+        }
+        merged |= isOwn;
       }
     }
     changes += merged ? 1 : 0;
@@ -457,7 +483,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   // Comparing the tables' columns would cost each row their number.
   @SuppressWarnings("ReferenceEquality")
   private void apply(LaneState lane, Consumer<LaneState> step) {
-    touch(lane);
+    lane.touch();
     Work before = lane.work();
     Rows rows = lane.output.rows();
     LaneCopy retraction = lane.retraction();
@@ -481,20 +507,13 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
   }
 
-  private void touch(LaneState lane) {
-    lane.unreported = true;
-    if (!lane.touched) {
-      lane.touched = true;
-      touched.add(lane);
-    }
-  }
-
   private void release() {
-    for (LaneState lane : touched) {
+    for (LaneState lane : shard.touched) {
       lane.output.emitter.release(LaneMerger.ending(lane));
+      lane.eventsWriter.release();
       lane.touched = false;
     }
-    touched.clear();
+    shard.touched.clear();
     shard.spills.clearParking();
   }
 }

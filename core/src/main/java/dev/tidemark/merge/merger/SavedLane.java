@@ -37,7 +37,8 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean overwritten,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int rank,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stoppedPos,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Recopy recopy) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Recopy recopy,
+    @JsonInclude(JsonInclude.Include.NON_NULL) EventsWriter.@Nullable Saved eventsWriter) {
 
   static SavedLane blank(Placement placement, int index) {
     return blank(placement, index, LaneOutput.Saved.NEW);
@@ -64,6 +65,7 @@ record SavedLane(
         false,
         placement.slot(index).rank(),
         0,
+        null,
         null);
   }
 }

@@ -9,7 +9,9 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -22,6 +24,9 @@ final class ShardContext {
 
   /** The lanes that {@link Lanes} is to let go of. */
   final Set<Placement.Slot> forgotten = new HashSet<>();
+
+  /** The lanes that may be holding records of the present transaction. */
+  final List<LaneState> touched = new ArrayList<>();
 
   final TableEvents events = new TableEvents(this);
 

@@ -34,9 +34,12 @@ final class SourceChanges {
     if (!lane.follows(relation)) {
       return;
     }
+    if (lane.writesEvents()) {
+      lane.eventsWriter.change(null, null);
+    }
     lane.holdIfUnconfirmed(relation);
     if (!mayPassTruncateOn(lane, relation)) {
-      output.emitter.early(lane.table().early(), null, null);
+      lane.emitEarly(null, null);
     } else {
       if (output.hasTruncate()) {
         output.truncateAsTheSource();

@@ -100,6 +100,10 @@ final class TableEvents {
     add(true, name(lane) + " gets a gap, as the topic of early changes has lost records");
   }
 
+  void lostEvents(LaneState lane) {
+    add(true, name(lane) + " gets a gap, as its events topic has lost records");
+  }
+
   /** A change of columns under which the emitted rows stay right. */
   void reshaped(LaneState lane, Shape before) {
     if (!before.columns().equals(lane.table().capture().shape().columns())) {

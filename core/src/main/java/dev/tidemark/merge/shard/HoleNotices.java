@@ -6,6 +6,7 @@ import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
@@ -32,12 +33,16 @@ final class HoleNotices {
         merger.recall(ended);
         damaged.add(table);
       }
-      if (holes.inEarly() && !isReplay && !merger.has(table, ended.index())) {
+      EventsTopic events = last.lanes().getFirst().events();
+      boolean lacksEvents =
+          events == null ? holes.inEarly() : holes.topics().contains(events.topic());
+      if (lacksEvents && !isReplay && !merger.has(table, ended.index())) {
         announceLostEarly(ended, last, log.output());
       }
     }
     merger.damage(
         damaged, "Kafka has lost records of its topic, or expiry has hidden whether it has", 0);
+    merger.lostEvents(holes.topics());
     if (holes.inEarly()) {
       merger.lostEarly();
     }

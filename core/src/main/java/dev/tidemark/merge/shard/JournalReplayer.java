@@ -264,7 +264,10 @@ final class JournalReplayer implements AutoCloseable {
     if (phase == Phase.REPLAY) {
       committed.losses().stream()
           .filter(loss -> loss.offset() == offset)
-          .forEach(loss -> tell(loss.holes()));
+          .forEach(loss -> {
+            tell(loss.holes());
+            showGaps();
+          });
     }
     if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
       requireSameCourse(here().isSameAs(committed.at()) && merger.emitted() == committed.emitted());
@@ -273,12 +276,22 @@ final class JournalReplayer implements AutoCloseable {
         tell(holes);
       }
       merger.setOutput(log.output(), false);
+      if (!holes.equals(Holes.NONE)) {
+        showGaps();
+      }
     }
   }
 
   private void tell(Holes found) {
     HoleNotices.give(found, started, merger, log, phase == Phase.REPLAY);
     unsavedLosses.add(new HoleNotices.Given(offset, found));
+  }
+
+  /** An events topic gets its gap record in the commit that reports the loss. */
+  private void showGaps() {
+    if (sequencer.cursor().betweenTransactions()) {
+      merger.releaseEvents();
+    }
   }
 
   private static void requireSameCourse(boolean same) {

@@ -183,6 +183,8 @@ public sealed interface Mark {
    * @param late whether the pipeline was running without this table
    * @param replacesDropped whether the relation that the lanes last had is gone
    * @param seqBase a lane that knows no table yet jumps there, and is copied afresh
+   * @param onlyEvents whether it only gives the table the capture's events topic, and ends no
+   *     generation
    */
   record Start(
       Capture capture,
@@ -194,8 +196,36 @@ public sealed interface Mark {
       long describedAfter,
       boolean late,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replacesDropped,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean onlyEvents)
       implements ForTable {
+    /** One that begins a generation. */
+    public Start(
+        Capture capture,
+        int epoch,
+        long basis,
+        boolean written,
+        long estimatedBytes,
+        long estimatedRows,
+        long describedAfter,
+        boolean late,
+        boolean replacesDropped,
+        long seqBase) {
+      this(
+          capture,
+          epoch,
+          basis,
+          written,
+          estimatedBytes,
+          estimatedRows,
+          describedAfter,
+          late,
+          replacesDropped,
+          seqBase,
+          false);
+    }
+
     public Start confirmed(long pos, boolean isLate) {
       return new Start(
           capture,
@@ -207,7 +237,8 @@ public sealed interface Mark {
           pos,
           isLate,
           replacesDropped,
-          seqBase);
+          seqBase,
+          onlyEvents);
     }
 
     public long relation() {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
@@ -45,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * @param owedRelation that of the rows which it has yet to delete, while {@code relation} is zero
  * @param byPage whether its copy goes by page, so that the journal must have its changes' pages
  * @param recopy why it has ceased to be live, or has begun its first copy anew; else null
+ * @param events null unless its table has an events topic, whose records the first lane's {@code
+ *     earlySeq} then counts
  */
 public record LaneProgress(
     Placement placement,
@@ -82,7 +85,8 @@ public record LaneProgress(
     boolean closed,
     long owedRelation,
     boolean byPage,
-    @Nullable Recopy recopy) {
+    @Nullable Recopy recopy,
+    @Nullable EventsTopic events) {
 
   /**
    * Whether its repair is over if the table turns out to have its digest. Only a gap casts no doubt
@@ -92,13 +96,18 @@ public record LaneProgress(
     return frozen != null
         && recopy == Recopy.GAP
         && !retracting()
-        && frozen.earlySeq() == earlySeq
+        && !frozen.changed()
         && frozen.digest().alterations() == 0;
   }
 
   /** The relation whose rows it has or owes; zero if that is not known. */
   public long owner() {
     return relation == 0 ? owedRelation : relation;
+  }
+
+  /** Where it writes its table's events, as {@link EventsTopic#placement}. */
+  public Optional<Placement> eventsPlacement() {
+    return Optional.ofNullable(events).filter(_ -> lane == 0).map(own -> own.placement(placement));
   }
 
   /** The seq up to which consumers are to expect records. */
@@ -143,7 +152,8 @@ public record LaneProgress(
         closed,
         owedRelation,
         byPage,
-        recopy);
+        recopy,
+        events);
   }
 
   /** Whether it has no events until the coordinator starts it, for which it needs no operator. */
@@ -200,6 +210,7 @@ public record LaneProgress(
         false,
         0,
         false,
+        null,
         null);
   }
 
@@ -250,7 +261,8 @@ public record LaneProgress(
         closed || (last == TableState.RETIRED && owesOldKeys()),
         owedRelation,
         byPage,
-        recopy);
+        recopy,
+        events);
   }
 
   /**
@@ -297,7 +309,8 @@ public record LaneProgress(
         closed,
         owedRelation,
         byPage,
-        recopy);
+        recopy,
+        events);
   }
 
   public boolean asksFor(Ask ask) {
@@ -382,12 +395,15 @@ public record LaneProgress(
   /**
    * The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}.
    *
-   * @param earlySeq the lane's as the repair began. It rises with any change to an unrepaired row.
+   * @param changed whether an unrepaired row has changed since the repair began
    */
   public record Frozen(
-      long lastSeq, Digest digest, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long earlySeq) {
+      long lastSeq,
+      Digest digest,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean changed) {
     public Frozen(long lastSeq, Digest digest) {
-      this(lastSeq, digest, 0);
+      this(lastSeq, digest, false);
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.IntegerType;
 import dev.tidemark.model.table.LaneKey;
@@ -142,7 +143,7 @@ public final class ProgressJson {
       long seq,
       long rows,
       String digest,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long earlySeq) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean changed) {}
 
   private record NameReport(String schema, String name) {}
 
@@ -229,7 +230,8 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long owedRelation,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPage,
-      @Nullable Recopy recopy) {
+      @Nullable Recopy recopy,
+      @Nullable EventsTopic events) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -262,7 +264,7 @@ public final class ProgressJson {
                   frozen.lastSeq(),
                   frozen.digest().rows(),
                   frozen.digest().hex(),
-                  frozen.earlySeq()),
+                  frozen.changed()),
           lane.relation(),
           lane.layout(),
           lane.generation(),
@@ -307,7 +309,8 @@ public final class ProgressJson {
           lane.closed(),
           lane.owedRelation(),
           lane.byPage(),
-          lane.recopy());
+          lane.recopy(),
+          lane.events());
     }
 
     LaneProgress toModel() {
@@ -358,7 +361,7 @@ public final class ProgressJson {
               : new LaneProgress.Frozen(
                   frozen.seq(),
                   parseDigest(frozen.rows(), frozen.digest(), alterations),
-                  frozen.earlySeq()),
+                  frozen.changed()),
           copiedRows,
           copiedBytes,
           estimatedRows,
@@ -382,7 +385,8 @@ public final class ProgressJson {
           closed,
           owedRelation,
           byPage,
-          recopy);
+          recopy,
+          events);
     }
   }
 }

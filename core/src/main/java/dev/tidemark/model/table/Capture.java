@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param byPage whether a first copy takes the pages on which rows are stored for its chunk column,
  *     and a repair judges changes by their pages
  * @param hashes null if the table's start has recorded none, and where no row is hashed
+ * @param events null unless it has an events topic
  */
 public record Capture(
     Shape shape,
@@ -25,13 +27,25 @@ public record Capture(
     Settings settings,
     List<Integer> chunkColumns,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPage) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPage,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventsTopic events) {
   /** The types whose Kafka keys only a further member keeps distinct, which older records lack. */
   private static final Pattern BLURRED =
       Pattern.compile("interval( .*|\\(.*)?|time(\\(\\d\\))? with time zone|.*\\[]");
 
   public Capture {
     settings = settings.completedFor(placement.topic());
+  }
+
+  /** For a table with no events topic. */
+  public Capture(
+      Shape shape,
+      Placement placement,
+      Settings settings,
+      List<Integer> chunkColumns,
+      @Nullable RowHashes hashes,
+      boolean byPage) {
+    this(shape, placement, settings, chunkColumns, hashes, byPage, null);
   }
 
   /** For a table that is not copied by page. */
@@ -69,11 +83,24 @@ public record Capture(
         settings,
         nextChunkColumns,
         keepsHashes ? hashes : hashesAfterDdl(next),
-        byPage);
+        byPage,
+        events);
+  }
+
+  /** The placements in whose topics it has records: its own, and that of any events. */
+  public Stream<Placement> topics() {
+    return Stream.concat(
+        Stream.of(placement), Stream.ofNullable(events).map(own -> own.placement(placement)));
   }
 
   public Capture notByPage() {
-    return byPage ? new Capture(shape, placement, settings, chunkColumns, hashes) : this;
+    return byPage
+        ? new Capture(shape, placement, settings, chunkColumns, hashes, false, events)
+        : this;
+  }
+
+  public Capture withEvents(@Nullable EventsTopic other) {
+    return new Capture(shape, placement, settings, chunkColumns, hashes, byPage, other);
   }
 
   /** Whether a first copy can cut the table into ranges, and needs no scan. */
@@ -115,7 +142,7 @@ public record Capture(
         Collections.disjoint(bounds, lost)
             ? bounds.stream().map(next::placeOf).toList()
             : List.of();
-    return Optional.of(new Capture(next, placement, settings, places, kept, byPage));
+    return Optional.of(new Capture(next, placement, settings, places, kept, byPage, events));
   }
 
   /**

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param freshBase the highest seq to which a fresh copy may have made its lanes jump; or zero
  * @param carry the latest that verify has found
  * @param suspects null unless it has left rows whose table a new epoch did not find under its name
+ * @param eventsTopics each events topic that it has asked for, as {@link EventsTopic#placement}
  */
 public record TableRecord(
     int version,
@@ -43,7 +44,9 @@ public record TableRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey sinkKey,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshBase,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Carry carry,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Suspects suspects) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Suspects suspects,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Placement> eventsTopics) {
 
   /**
    * The rows in the table's topic are of this relation, attached like this.
@@ -101,7 +104,8 @@ public record TableRecord(
         null,
         0,
         null,
-        null);
+        null,
+        List.of());
   }
 
   /**
@@ -127,7 +131,8 @@ public record TableRecord(
               null,
               0,
               null,
-              null);
+              null,
+              List.of());
     }
     return record.buried(placements.getLast());
   }
@@ -186,16 +191,42 @@ public record TableRecord(
 
   public TableRecord withVersion(int other) {
     return new TableRecord(
-        other, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        dealing, sinkKey, freshBase, carry, suspects);
+        other,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics);
   }
 
   public TableRecord withTopic(String topic) {
     Placement other = placement.withTopic(topic);
     Tombstone dead = tombstone == null ? null : tombstone.in(other);
     return new TableRecord(
-        version, other, relations, parents, first, admission, earlier, leaving, dead, dealing,
-        sinkKey, freshBase, carry, suspects);
+        version,
+        other,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        dead,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics);
   }
 
   /** Stored before the mark, so that a move is either on record by then or counts from above it. */
@@ -214,7 +245,8 @@ public record TableRecord(
         sinkKey,
         Math.max(freshBase, seqBase),
         carry,
-        suspects);
+        suspects,
+        eventsTopics);
   }
 
   public TableRecord withRelation(long relation) {
@@ -223,14 +255,40 @@ public record TableRecord(
 
   public TableRecord withParents(List<TableName> latest) {
     return new TableRecord(
-        version, placement, relations, latest, first, admission, earlier, leaving, tombstone,
-        dealing, sinkKey, freshBase, carry, suspects);
+        version,
+        placement,
+        relations,
+        latest,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics);
   }
 
   public TableRecord with(@Nullable Admission latest) {
     return new TableRecord(
-        version, placement, relations, parents, first, latest, earlier, leaving, tombstone, dealing,
-        sinkKey, freshBase, carry, suspects);
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        latest,
+        earlier,
+        leaving,
+        tombstone,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics);
   }
 
   /** Whether only this record could tell a namesake how its topic's keys are dealt out. */
@@ -240,14 +298,40 @@ public record TableRecord(
 
   public TableRecord withDealing(Dealing latest) {
     return new TableRecord(
-        version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        latest, sinkKey, freshBase, carry, suspects);
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        latest,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics);
   }
 
   public TableRecord withSinkKey(@Nullable SinkKey latest) {
     return new TableRecord(
-        version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        dealing, latest, freshBase, carry, suspects);
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        dealing,
+        latest,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics);
   }
 
   /** For a start with this capture. */
@@ -284,10 +368,47 @@ public record TableRecord(
         .flatMap(hashes -> hashes.keptIn(shape));
   }
 
+  /** With these after those that it has. */
+  public TableRecord addingEventsTopics(List<Placement> more) {
+    return withEventsTopics(Stream.concat(eventsTopics.stream(), more.stream()).toList());
+  }
+
+  public TableRecord withEventsTopics(List<Placement> all) {
+    return new TableRecord(
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        all.stream().distinct().toList());
+  }
+
   public TableRecord withCarry(Carry latest) {
     return new TableRecord(
-        version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        dealing, sinkKey, freshBase, latest, suspects);
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        dealing,
+        sinkKey,
+        freshBase,
+        latest,
+        suspects,
+        eventsTopics);
   }
 
   /** As {@link Admission#laneColumns}; empty if none are on record. */
@@ -306,8 +427,21 @@ public record TableRecord(
   public TableRecord suspecting(@Nullable Suspects latest) {
     List<Long> kept = isBuried() && latest != null ? List.of(0L) : relations;
     return new TableRecord(
-        version, placement, kept, parents, first, admission, earlier, leaving, tombstone, dealing,
-        sinkKey, freshBase, carry, latest);
+        version,
+        placement,
+        kept,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        latest,
+        eventsTopics);
   }
 
   public boolean hasSuspectsInItsTopic() {
@@ -341,7 +475,8 @@ public record TableRecord(
         sinkKey,
         freshBase,
         carry,
-        suspects);
+        suspects,
+        eventsTopics);
   }
 
   /**
@@ -365,7 +500,8 @@ public record TableRecord(
         staysInTopic ? sinkKey : null,
         freshBase,
         carry,
-        suspects);
+        suspects,
+        eventsTopics);
   }
 
   /** For a name that has just moved, and has left these rows in its new topic before. */
@@ -380,19 +516,58 @@ public record TableRecord(
   /** The lanes of the placement that it left are gone. */
   public TableRecord arrived() {
     return new TableRecord(
-        version, placement, relations, parents, first, admission, earlier, null, tombstone, dealing,
-        sinkKey, freshBase, carry, suspects);
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        null,
+        tombstone,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics);
   }
 
   private TableRecord with(List<Long> others) {
     return new TableRecord(
-        version, placement, others, parents, first, admission, earlier, leaving, tombstone, dealing,
-        sinkKey, freshBase, carry, suspects);
+        version,
+        placement,
+        others,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics);
   }
 
   private TableRecord with(Tombstone dead) {
     return new TableRecord(
-        version, placement, relations, parents, first, admission, earlier, leaving, dead, dealing,
-        sinkKey, freshBase, carry, suspects);
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        dead,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics);
   }
 }

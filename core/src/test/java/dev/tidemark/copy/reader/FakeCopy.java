@@ -158,7 +158,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
   public List<LaneProgress> lanes(Placement placement) {
     Digest digest =
         earlier.stream().reduce(Digest.EMPTY, (sum, row) -> sum.plus(row, 1), Digest::plus);
-    LaneProgress.Frozen frozen = new LaneProgress.Frozen(earlier.size(), digest);
+    LaneProgress.Frozen frozen = new LaneProgress.Frozen(earlier.size(), digest, earlySeq > 0);
     return List.of(
         Fixtures.because(
             Fixtures.lane(

@@ -17,8 +17,10 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
+import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.MutedOutput;
+import dev.tidemark.output.Op;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
@@ -37,6 +39,9 @@ public final class ScriptedMerger extends MutedOutput {
 
   /** The origins of the records in tables' topics that have one. */
   final List<Change.Origin> origins = new ArrayList<>();
+
+  /** The records of events topics, each as its kind and its seq. */
+  final List<String> events = new ArrayList<>();
 
   Merger merger;
   long pos;
@@ -169,6 +174,16 @@ public final class ScriptedMerger extends MutedOutput {
   @Override
   public void early(Lane lane, Change change) {
     records.add("early " + change.seq());
+  }
+
+  @Override
+  public void event(Lane lane, Change change, RecordFlags ending) {
+    events.add(Op.of(change) + " " + change.seq());
+  }
+
+  @Override
+  public void gap(Lane lane, EventsGap gap, RecordFlags ending) {
+    events.add("gap %d from %d to %d".formatted(gap.seq(), gap.from(), gap.to()));
   }
 
   @Override

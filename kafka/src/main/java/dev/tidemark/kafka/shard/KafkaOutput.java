@@ -15,6 +15,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.CopiedRows;
+import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.RecordFlags;
@@ -36,6 +37,7 @@ final class KafkaOutput implements Output {
   private static final int PACKED_BYTES = 32 << 10;
 
   private static final int SCHEMA_BYTES_PER_COLUMN = 96;
+  private static final int GAP_BYTES = 256;
 
   private final PendingBatches pendingBatches;
   private final TopicPartition early;
@@ -46,7 +48,7 @@ final class KafkaOutput implements Output {
   private final Map<Place, Writer> writers = new HashMap<>();
 
   /** Also read by the sender's thread, when a topic has gone missing. */
-  private final Map<Placement.Slot, Capture> captures = new ConcurrentHashMap<>();
+  private final Map<Written, Capture> captures = new ConcurrentHashMap<>();
 
   private final UnstoredChunks unstored = new UnstoredChunks();
 
@@ -57,9 +59,18 @@ final class KafkaOutput implements Output {
   private long schemasOffset;
   private long schemaRecords;
 
-  private record Place(TableName table, int partition) {
-    Place(Lane lane) {
-      this(lane.capture().name(), lane.capture().placement().partition(lane.index()));
+  private record Place(TableName table, int partition, boolean events) {
+    Place(Lane lane, boolean events) {
+      this(
+          lane.capture().name(),
+          events ? 0 : lane.capture().placement().partition(lane.index()),
+          events);
+    }
+  }
+
+  private record Written(Placement.Slot slot, boolean events) {
+    Written(Lane lane, boolean events) {
+      this(lane.capture().placement().slot(lane.index()), events);
     }
   }
 
@@ -122,14 +133,28 @@ final class KafkaOutput implements Output {
   }
 
   @Override
+  public void event(Lane lane, Change change, RecordFlags ending) {
+    writer(lane, true).splitter().change(change, ending);
+  }
+
+  @Override
+  public void gap(Lane lane, EventsGap gap, RecordFlags ending) {
+    Headers.Fixed headers = writer(lane, true).headers();
+    Format format = lane.capture().settings().format();
+    add(partition(lane), GAP_BYTES, true, batch -> gap.write(format, ending, batch.about(headers)));
+  }
+
+  @Override
   public void schema(Lane lane, long seq, long pos) {
     if (lane.lastReport() != null) {
       // The table may have moved, and the writer of its new lane may be holding rows.
       Placement.Id ended = lane.capture().placement().id();
-      captures.remove(lane.capture().placement().slot(lane.index()));
-      writers.computeIfPresent(
-          new Place(lane),
-          (_, writer) -> writer.lane().capture().placement().id().equals(ended) ? null : writer);
+      for (boolean events : lane.index() == 0 ? List.of(false, true) : List.of(false)) {
+        captures.remove(new Written(lane, events));
+        writers.computeIfPresent(
+            new Place(lane, events),
+            (_, writer) -> writer.lane().capture().placement().id().equals(ended) ? null : writer);
+      }
     }
     schemaRecords++;
     Headers.Fixed headers = Headers.of(lane);
@@ -157,6 +182,16 @@ final class KafkaOutput implements Output {
       @Override
       public void early(Lane lane, Change change) {
         silently(() -> writer(lane));
+      }
+
+      @Override
+      public void event(Lane lane, Change change, RecordFlags ending) {
+        silently(() -> writer(lane, true));
+      }
+
+      @Override
+      public void gap(Lane lane, EventsGap gap, RecordFlags ending) {
+        silently(() -> writer(lane, true));
       }
 
       @Override
@@ -218,9 +253,13 @@ final class KafkaOutput implements Output {
     }
   }
 
-  /** Cheap while the merger keeps its objects, as records compare by reference first. */
   private Writer writer(Lane lane) {
-    Writer known = writers.get(new Place(lane));
+    return writer(lane, false);
+  }
+
+  /** Cheap while the merger keeps its objects, as records compare by reference first. */
+  private Writer writer(Lane lane, boolean events) {
+    Writer known = writers.get(new Place(lane, events));
     if (known != null) {
       if (known.lane().equals(lane)) {
         return known;
@@ -230,7 +269,7 @@ final class KafkaOutput implements Output {
     }
     Capture capture = lane.capture();
     TopicPartition partition = partition(lane);
-    Headers.Fixed headers = Headers.of(lane);
+    Headers.Fixed headers = events ? Headers.ofEvents(lane) : Headers.of(lane);
     boolean packs = capture.settings().format() == Format.ARROW;
     OutputSplitter splitter =
         new OutputSplitter(
@@ -242,8 +281,8 @@ final class KafkaOutput implements Output {
                     !packs || bytes < PACKED_BYTES,
                     batch -> piece.accept(batch.about(headers))));
     Writer writer = new Writer(lane, headers, splitter, Codecs.early(capture.shape()));
-    writers.put(new Place(lane), writer);
-    captures.put(capture.placement().slot(lane.index()), capture);
+    writers.put(new Place(lane, events), writer);
+    captures.put(new Written(lane, events), capture);
     return writer;
   }
 }

@@ -463,7 +463,7 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   private List<Placement> placed() {
-    return catalog.routes().stream().map(Catalog.Route::placement).toList();
+    return catalog.topics();
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -102,7 +104,19 @@ public final class CatalogRecovery {
         DroppedTables.read(topics, _ -> true).values().stream()
             .map(dead -> dead.withRelations(List.of(0L)))
             .toList();
-    catalog.restore(binding, List.copyOf(found), tombstones);
+    catalog.restore(binding, List.copyOf(found), tombstones, eventsTopics(topics));
+  }
+
+  /** Those that a report has named, as that comes with a topic's first records. */
+  private static List<Placement> eventsTopics(Topics topics) {
+    Set<Placement> found = new LinkedHashSet<>();
+    Consumer<ShardProgress> search =
+        report -> report.lanes().forEach(lane -> lane.eventsPlacement().ifPresent(found::add));
+    topics.readIntact(
+        Topic.SCHEMAS, record -> SchemaJson.lastReport(record.value()).ifPresent(search));
+    topics.readIntact(
+        Topic.PROGRESS, record -> search.accept(ProgressJson.decode(record.value().toArray())));
+    return List.copyOf(found);
   }
 
   private static Set<Placement> started(Topics topics, int shard) {
@@ -135,7 +149,10 @@ public final class CatalogRecovery {
 
   /** The records that add these to what is left. A table's latest placement counts. */
   static List<TableRecord> salvage(
-      Map<TableName, TableRecord> left, List<Placement> started, List<Tombstone> dead) {
+      Map<TableName, TableRecord> left,
+      List<Placement> started,
+      List<Tombstone> dead,
+      List<Placement> eventsTopics) {
     Map<TableName, TableRecord> found = new LinkedHashMap<>(left);
     Stream.concat(started.stream(), dead.stream().map(Tombstone::placement))
         .forEach(placement ->
@@ -150,6 +167,8 @@ public final class CatalogRecovery {
         one -> found.computeIfPresent(one.table(), (_, table) -> table.withRelation(0)));
     dead.forEach(
         one -> found.computeIfPresent(one.placement().table(), (_, table) -> table.buried(one)));
+    eventsTopics.forEach(one ->
+        found.computeIfPresent(one.table(), (_, table) -> table.addingEventsTopics(List.of(one))));
     return found.values().stream().map(table -> table.withVersion(table.version() + 1)).toList();
   }
 }

@@ -143,6 +143,7 @@ final class CatalogState {
     }
     if (salvaged) {
       ownedTopics.putIfAbsent(now.placement().topic(), Uuid.ZERO_UUID);
+      now.eventsTopics().forEach(events -> ownedTopics.putIfAbsent(events.topic(), Uuid.ZERO_UUID));
     }
   }
 
@@ -156,6 +157,8 @@ final class CatalogState {
             .filter(table -> table.isBuried() && table.leaving() == null)
             .filter(table -> table.tombstone() != null && forgotten.contains(table.tombstone()))
             .filter(table -> !holdsSharedTopic(table) && !table.hasOwnDealing())
+            // Only its record says that an events topic is the pipeline's.
+            .filter(table -> table.eventsTopics().isEmpty())
             .map(TableRecord::name)
             .toList();
     return idle.size() < 2 * RECENT_TOMBSTONES

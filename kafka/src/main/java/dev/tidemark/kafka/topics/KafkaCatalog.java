@@ -267,11 +267,13 @@ public final class KafkaCatalog implements Catalog {
   }
 
   /** Routes may be missing, so every table has to start again, in a new epoch. */
-  synchronized void restore(Binding next, List<Placement> salvaged, List<Tombstone> dead) {
+  synchronized void restore(
+      Binding next, List<Placement> salvaged, List<Tombstone> dead, List<Placement> eventsTopics) {
     if (!isLost()) {
       throw new PipelineException("another command has rebuilt the catalog meanwhile");
     }
-    List<TableRecord> tables = CatalogRecovery.salvage(reader.state().tables(), salvaged, dead);
+    List<TableRecord> tables =
+        CatalogRecovery.salvage(reader.state().tables(), salvaged, dead, eventsTopics);
 
     // Some nodes may remember a key that others can no longer read.
     log.append(

@@ -49,7 +49,7 @@ final class OtherPipelines {
       try {
         var ids = catalog.ownedTopics();
         Set<String> wanted = new HashSet<>(new TopicNames(other).fixed());
-        catalog.routes().forEach(route -> wanted.add(route.placement().topic()));
+        catalog.topics().forEach(table -> wanted.add(table.topic()));
         wanted.removeAll(used);
         found.stream()
             .filter(one -> wanted.contains(one.name()) || one.topicId().equals(ids.get(one.name())))

@@ -2,7 +2,6 @@ package dev.tidemark.kafka.topics;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
@@ -268,7 +267,7 @@ public final class TableTopicSet {
   }
 
   private List<Placement> placements() {
-    return catalog.routes().stream().map(Catalog.Route::placement).toList();
+    return catalog.topics();
   }
 
   private Map<String, String> review(List<Placement> placements) {

@@ -30,12 +30,17 @@ public final class WrittenTopics {
           for (JsonNode lane : report.path("lanes")) {
             boolean written = lane.path("seq").asLong() > 0;
             found.merge(lane.path("topic").asString(), written, Boolean::logicalOr);
+            found.merge(
+                lane.at("/events/topic").asString(""),
+                lane.path("early_seq").asLong() > 0,
+                Boolean::logicalOr);
           }
         });
     read(
         topics,
         Topic.SCHEMAS,
         schema -> {
+          found.putIfAbsent(schema.at("/last_report/lanes/0/events/topic").asString(""), true);
           if (!SchemaJson.isBare(schema)) {
             found.putIfAbsent(schema.path("topic").asString(), true);
           }

@@ -64,7 +64,7 @@ final class DecisionWriter {
             decisions,
             captures.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : topics.create(captures.stream().map(Capture::placement).toList())));
+                : topics.create(captures.stream().flatMap(Capture::topics).toList())));
     while (waiting.size() > MOST_WAITING
         || (!waiting.isEmpty() && waiting.getFirst().topicsCreated().isDone())) {
       conclude(waiting.removeFirst(), nowMillis);
@@ -118,7 +118,8 @@ final class DecisionWriter {
   /** A topic that cannot be had fails its own table, and not the rest of its batch. */
   private Decision refuseWithoutTopic(Decision decision) {
     if (decision.mark() instanceof Mark.Start start && !decision.isParked()) {
-      Optional<String> reason = topics.refusal(start.placement());
+      Optional<String> reason =
+          start.capture().topics().flatMap(one -> topics.refusal(one).stream()).findFirst();
       if (reason.isPresent()) {
         Mark refusal = new Mark.Refuse(start.placement(), start.basis(), reason.get(), true);
         return new Decision(start.placement(), refusal, decision.restMillis());

@@ -127,10 +127,14 @@ final class MarkChooser {
       // of it.
       return new Decision(table.placement(), null, 0);
     }
+    List<TableName> parents = table.listing().parents();
+    if (!config.reservingEvents(table.record(), parents).equals(table.record())) {
+      // Another write to its record has come first, and the next look asks for the topic again.
+      return new Decision(table.placement(), null, 0);
+    }
     Settings settings =
         config
-            .settings(
-                table.name(), table.listing().parents(), table.lanes(), binding.history().evolves())
+            .settings(table.name(), parents, table.lanes(), binding.history().evolves())
             .notingKeyOf(shape);
     if (table.need() == RequiredAction.AUDIT
         && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
@@ -161,7 +165,13 @@ final class MarkChooser {
             && goesByPage(table.listing(), shape, settings, chunkColumns);
     Capture capture =
         new Capture(
-            shape, table.placement(), settings, byPage ? List.of() : chunkColumns, hashes, byPage);
+            shape,
+            table.placement(),
+            settings,
+            byPage ? List.of() : chunkColumns,
+            hashes,
+            byPage,
+            config.reservedEvents(table.record(), parents).orElse(null));
     // A table that moves first gets its new lanes, so that its events go on.
     if (settings.ignoresDrops()
         && capture.sinkKey().isEmpty()
@@ -184,13 +194,16 @@ final class MarkChooser {
             0,
             false,
             table.lanes().stream().anyMatch(lane -> isDropped(lane.relation())),
-            binding.history().seqBase());
+            binding.history().seqBase(),
+            table.need() == RequiredAction.REDIRECT);
     if (start.encode().length > MAX_START_BYTES) {
       return refuse(
           table,
           "its definition is over 15 MiB, as it has each enum's labels for each column; exclude such columns");
     }
-    audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
+    if (table.need() != RequiredAction.REDIRECT) {
+      audits.put(table.name(), new Audit(shape.layout(), parents));
+    }
     return new Decision(table.placement(), start, restMillis(table), isParked);
   }
 

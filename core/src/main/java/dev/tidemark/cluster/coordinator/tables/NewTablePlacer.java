@@ -6,6 +6,7 @@ import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Settings;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,6 +58,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
                 .toList(),
             false,
             fence);
+    Map<TableName, TableRecord> records = reserveEventsTopics(included);
     Map<TableName, Tombstone> tombstones = catalog.tombstones();
     long seqBase = seqBase();
     Map<Arrival, Mark> marks = new HashMap<>();
@@ -63,7 +66,11 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
       Arrival table = included.get(index);
       Placement placement = routes.get(index).placement();
       Tombstone buried = tombstones.get(placement.table());
-      marks.put(table, mark(table, placement, objections.get(index), buried, seqBase));
+      EventsTopic events =
+          Optional.ofNullable(records.get(placement.table()))
+              .flatMap(record -> config.reservedEvents(record, table.parents()))
+              .orElse(null);
+      marks.put(table, mark(table, placement, events, objections.get(index), buried, seqBase));
     }
     return marks;
   }
@@ -102,6 +109,27 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     return marks;
   }
 
+  /** Returns the records with those topics, or none if no table can have one. */
+  private Map<TableName, TableRecord> reserveEventsTopics(List<Arrival> tables) {
+    if (!config.eventsTopics().areWanted()) {
+      return Map.of();
+    }
+    Map<TableName, List<Arrival>> byName =
+        tables.stream()
+            .collect(
+                Collectors.groupingBy(
+                    table -> table.shape().name(), TreeMap::new, Collectors.toList()));
+    return catalog.update(
+        byName.keySet(),
+        (name, last) -> {
+          TableRecord record = last;
+          for (Arrival table : byName.getOrDefault(name, List.of())) {
+            record = record == null ? null : config.reservingEvents(record, table.parents());
+          }
+          return record;
+        });
+  }
+
   private long seqBase() {
     return catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
   }
@@ -125,6 +153,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   private Mark mark(
       Arrival table,
       Placement placement,
+      @Nullable EventsTopic events,
       Optional<String> objection,
       @Nullable Tombstone buried,
       long seqBase) {
@@ -140,7 +169,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
         config.settings(shape.name(), table.parents(), List.of(), catalog.evolves());
     return new Mark.Created(
         new Capture(
-            shape, placement, settings, List.of(), RowHashes.first(shape, placement, settings)),
+                shape, placement, settings, List.of(), RowHashes.first(shape, placement, settings))
+            .withEvents(events),
         table.past() == Arrival.Past.UNLOGGED,
         table.past() == Arrival.Past.ELSEWHERE,
         afterALoss,

@@ -13,6 +13,8 @@ enum RequiredAction {
   /** Nothing, if its columns are still the ones that the config selects. */
   AUDIT,
   START,
+  /** A start that changes only its events topic. */
+  REDIRECT,
   /** A start, if the source now accepts it. */
   RETRY,
   /** A start, unless the lanes only seem to disagree because one shard is behind. */

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps the captured tables the same as the source's included ones. Whatever goes wrong with a
@@ -169,6 +170,7 @@ public final class TableReconciler implements AutoCloseable {
     move(listed, seqBase, nowMillis);
     retire(nowMillis);
     releaseRenamed(listed);
+    reserveEventsTopics();
     List<PendingTable> pending = pendingTables();
     pending.removeIf(table -> sight.isBehind(table.lanes()));
     hear(inOrder(pending), binding, sight, betweenBatches, nowMillis);
@@ -241,6 +243,18 @@ public final class TableReconciler implements AutoCloseable {
     return binding;
   }
 
+  private void reserveEventsTopics() {
+    if (config.eventsTopics().areWanted()) {
+      placements.offer(
+          included.values().stream()
+              .filter(table -> placements.of(table.name()) != null)
+              .flatMap(table ->
+                  Stream.ofNullable(placements.record(table.name()))
+                      .map(record -> config.reservingEvents(record, table.parents())))
+              .toList());
+    }
+  }
+
   private List<PendingTable> pendingTables() {
     List<PendingTable> pendingTables = new ArrayList<>();
     for (Listing table : included.values()) {
@@ -253,6 +267,10 @@ public final class TableReconciler implements AutoCloseable {
         RequiredAction need =
             RequiredAction.of(
                 table, lanes, config.settings(table.name(), table.parents(), lanes, evolves));
+        if (need == RequiredAction.AUDIT
+            && !lanes.stream().allMatch(lane -> config.hasItsEvents(lane, table.parents()))) {
+          need = RequiredAction.REDIRECT;
+        }
         if (need == RequiredAction.AUDIT
             && (topics.refusal(placement).isPresent() || gateKeeper.objects(table.relation()))) {
           need = RequiredAction.RETRY;

@@ -14,6 +14,7 @@ public final class Headers {
   public static final Slice LANE = Slice.utf8("lane");
   public static final Slice PLACEMENT = Slice.utf8("placement");
   private static final Slice FRESH_SEQ = Slice.utf8("fresh_seq");
+  private static final Slice EVENTS = Slice.utf8("events");
   public static final Slice EPOCH = Slice.utf8("epoch");
   public static final Slice SEQ = Slice.utf8("seq");
   public static final Slice POS = Slice.utf8("pos");
@@ -24,6 +25,15 @@ public final class Headers {
   public record Fixed(Slice bytes, int count) {}
 
   private Headers() {}
+
+  /** For a record of an events topic. */
+  public static Fixed ofEvents(Lane lane) {
+    Fixed usual = of(lane);
+    ByteWriter out = new ByteWriter(usual.bytes().length() + 16);
+    out.write(usual.bytes());
+    write(out, EVENTS, 1);
+    return new Fixed(out.slice(), usual.count() + 1);
+  }
 
   public static Fixed of(Lane lane) {
     ByteWriter out = new ByteWriter(64);

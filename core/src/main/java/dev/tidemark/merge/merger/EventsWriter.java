@@ -1,0 +1,125 @@
+package dev.tidemark.merge.merger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.EventsGap;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a table's events topic, if it has one and this is its first lane. The records take the
+ * place of the lane's early ones, and have their seqs. See journal/events-topics.md.
+ */
+final class EventsWriter {
+  /**
+   * A gap whose record is yet to be written.
+   *
+   * @param lost whether Kafka has lost records of the topic
+   */
+  record Owed(long from, long to, boolean lost) {}
+
+  /** If {@code handedOver}, its table has moved, and another lane writes the events. */
+  record Saved(@Nullable Owed owed, boolean handedOver) {}
+
+  private final LaneState lane;
+  private final HeldRecord held;
+  private @Nullable Owed owed;
+  private boolean isHandedOver;
+
+  EventsWriter(LaneState lane, @Nullable Saved saved) {
+    this.lane = lane;
+    owed = saved == null ? null : saved.owed();
+    isHandedOver = saved != null && saved.handedOver();
+    held = new HeldRecord((to, change, ending) -> lane.shard.output.event(to, change, ending));
+  }
+
+  /** Null if there is nothing to save. */
+  @Nullable Saved save() {
+    return owed == null && !isHandedOver ? null : new Saved(owed, isHandedOver);
+  }
+
+  boolean hasTopic() {
+    return lane.eventsTopic() != null;
+  }
+
+  boolean owes() {
+    return owed != null;
+  }
+
+  /** With neither image it is a truncate. */
+  void change(@Nullable Slice before, @Nullable Slice after) {
+    Lane to = requireNonNull(lane.table().events());
+    if (!RecordLimit.admits(to.capture(), before, after)) {
+      change(before, null);
+      change(null, after);
+      return;
+    }
+    pay(to);
+    held.hold(lane.shard.stamp(to), lane.output.emitter.earlyChange(before, after));
+  }
+
+  /** The record waits, as the rest of this transaction can change the lane's topic and its seq. */
+  void owe(long from, long to) {
+    owe(from, to, false);
+  }
+
+  /** Only a gap record may follow a jump of the seq, even if no change is lacking. */
+  void noteJump() {
+    owe(lane.shard.pos(), lane.shard.pos());
+  }
+
+  /** Kafka has lost records of the topic, and none but the gap's may follow that hole. */
+  void lose(long to) {
+    held.drop();
+    owe(0, to, true);
+  }
+
+  private void owe(long from, long to, boolean lost) {
+    lane.touch();
+    owed =
+        owed == null
+            ? new Owed(from, to, lost)
+            : new Owed(Math.min(from, owed.from), Math.max(to, owed.to), lost || owed.lost);
+  }
+
+  void park() {
+    held.park(lane.shard.spills);
+  }
+
+  /** Ends the lane's events at the present position. */
+  void release() {
+    if (owed != null) {
+      Lane to = lane.hasTable() ? lane.table().events() : null;
+      if (to == null || isHandedOver) {
+        // A lane that takes up an events topic later announces a gap of its own.
+        owed = null;
+      } else if (!(lane.work() instanceof Work.Retired) || lane.generation() == lane.shard.pos()) {
+        // The topic of a table that has ended stands still until a namesake comes.
+        pay(to);
+      }
+    }
+    held.release(RecordFlags.LAST);
+  }
+
+  /** The table's next placement may write from this transaction on, and has higher seqs. */
+  void handOver() {
+    release();
+    isHandedOver = lane.writesEvents();
+  }
+
+  private void pay(Lane to) {
+    if (owed == null) {
+      return;
+    }
+    if (owed.lost) {
+      lane.output.emitter.skipEarlyStrays();
+    }
+    ShardContext shard = lane.shard;
+    Lane present = shard.stamp(to);
+    EventsGap gap = new EventsGap(lane.output.emitter.takeEarly(), shard.pos(), owed.from, owed.to);
+    held.hold(ending -> shard.output.gap(present, gap, ending));
+    owed = null;
+  }
+}

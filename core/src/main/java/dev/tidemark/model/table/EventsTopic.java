@@ -1,0 +1,54 @@
+package dev.tidemark.model.table;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where and how a table's history is written. Its first lane writes all of it, to one partition.
+ *
+ * @param shared whether the topic holds many tables, in one partition per shard
+ * @param pipeline the name that debezium records give; null in json
+ */
+public record EventsTopic(
+    String topic,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
+    Format format,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean debeziumSchemas,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tombstones,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline) {
+  public EventsTopic withTopic(String other) {
+    return new EventsTopic(
+        other, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline);
+  }
+
+  /** As if the events were a table with one lane, in the shard of this table's first. */
+  public Placement placement(Placement table) {
+    return new Placement(table.table(), topic, shared, List.of(table.shards().getFirst()));
+  }
+
+  /** What the events of this table are encoded by. */
+  public Capture capture(Capture table) {
+    Placement own = table.placement();
+    Settings settings =
+        new Settings(
+            format,
+            /* stopOnSchemaChange= */ false,
+            debeziumSchemas,
+            tombstones,
+            decimalStrings,
+            /* compact= */ false,
+            /* ignoresDrops= */ false,
+            pipeline,
+            /* plainKeys= */ false,
+            /* keyPrecision= */ debeziumSchemas,
+            /* truncateEvents= */ true,
+            /* evolves= */ false);
+    return new Capture(
+        table.shape(),
+        placement(own).withVersion(own.version(), own.baseSeq()),
+        settings,
+        List.of());
+  }
+}

@@ -1,0 +1,28 @@
+package dev.tidemark.output;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Format;
+
+/**
+ * The record of an events topic which says that commits above {@code from} and up to {@code to} may
+ * lack their events.
+ */
+public record EventsGap(long seq, long pos, long from, long to) {
+  private static final Slice FROM = Slice.utf8("gap_from");
+  private static final Slice TO = Slice.utf8("gap_to");
+
+  /** In debezium it has no value, as stock sinks pass over that and stop at an unknown op. */
+  public void write(Format format, RecordFlags ending, RecordSink sink) {
+    if (format == Format.JSON) {
+      sink.value()
+          .write(
+              Slice.utf8(
+                  ("{\"seq\":%s,\"pos\":%s,\"op\":\"gap\",\"count\":0,\"before\":null,\"after\":null,"
+                          + "\"from\":%s,\"to\":%s,\"last\":%s,\"exact\":false}")
+                      .formatted(seq, pos, from, to, ending != RecordFlags.MORE)));
+    }
+    sink.header(FROM, from);
+    sink.header(TO, to);
+    sink.finish(seq, pos);
+  }
+}
