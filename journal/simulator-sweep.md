@@ -285,3 +285,16 @@ Each of those passed at its own commit with only the fixes applied, but for the 
 
 One change to the simulator is kept as a patch, as it was not run over enough seeds to land: [undecodable commits in every seed](undecodable-commits-in-all-seeds.patch), with which 452, 3552, 4065, 4439 and 6226 fail.
 The simulator now stores a lane's last report with its commit, for want of which family seed 49791 had failed.
+
+## Fresh seeds for 0.8.0
+
+A sweep of 100,000 to 119,999 at a02a452b was stopped before its end, after 35 minutes of CPU. By the times of its failures it had run only about 7,000 seeds. Two seeds had failed, and each passes there with only its fix.
+
+| seed | cause |
+|---|---|
+| 111061 | **Rows stayed in a sink.** [A second `new-epoch` forgot a debt](bugs/second-new-epoch-forgot-a-debt.md). |
+| 113170 | **A real deadlock.** [Stalled scans waited for each other](bugs/stalled-scans-waited-for-each-other.md). |
+
+Seed 4290 has now been traced, in the build that had found it. Kafka was restored with a transaction open, and a retention then deleted the last commit's marker before any takeover.
+After an election nothing shows whether that open write had filled a hole, so the stop is the [documented one](../docs/kafka.md#a-retention-and-a-long-outage).
+The oracle allows it only where the last deleted offset is an aborted one. We did not widen that, so such a seed can fail again.

@@ -264,11 +264,15 @@ final class ScanPlan {
     }
     List<IssuedTask> joining =
         tasks().stream().filter(issued -> issued.status().scan() == null).toList();
+    long working = holders.stream().filter(issued -> !issued.raced()).count();
     // A second piece hides the round trip, but near the end it would leave other readers idle.
     for (int depth = 1; depth <= 2; depth++) {
       for (Map.Entry<IssuedTask, List<Integer>> entry : todo.entrySet()) {
         int kept = depth == 1 ? 0 : readers;
-        if (!relieved.or(capped).test(entry.getKey())
+        // No other reader may be free to join, so those that have stalled go on until one has.
+        boolean rests = relieved.test(entry.getKey()) && (working > 0 || depth > 1);
+        if (!rests
+            && !capped.test(entry.getKey())
             && entry.getValue().size() < depth
             && free.size() > kept) {
           entry.getValue().add(free.removeFirst());
@@ -287,7 +291,6 @@ final class ScanPlan {
         amend(holder, new Work.Scan(layout, opened, List.of(), pieces, staged, index == 0));
       }
     }
-    long working = holders.stream().filter(issued -> !issued.raced()).count();
     long room = joinable && !shared.isEmpty() ? readers - holders.size() : 0;
     long wanted = Math.min(room, Math.max(free.size(), 1 - working));
     for (long count = joining.size(); count < wanted && !issuedTasks.backingOff(); count++) {

@@ -205,12 +205,25 @@ class CopyingTest {
   }
 
   @Test
+  void aScanGoesOnAfterItsReaderHasStalledIfNoOtherIsFreeToJoin() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    List.of("b", "c").forEach(crew::kill);
+    crew.nodes.get("a").runners.removeLast().close();
+    crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+    crew.nodes.get("a").stuck = true;
+    crew.runFor(60_000);
+    crew.nodes.get("a").stuck = false;
+    finish(crew);
+    assertThat(crew.table.snapshots).isEqualTo(1);
+  }
+
+  @Test
   void aScanStartsOverIfOnlyStalledReadersStillClaimItsLostSnapshot() {
     Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
     crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
     crew.nodes.values().forEach(node -> node.stuck = true);
     crew.runFor(10_000);
-    // The readers still store the pieces that they had, and are then given no more.
+    // The readers go on for a moment, though nobody can join their snapshots any more.
     crew.table.shared.clear();
     crew.nodes.values().forEach(node -> node.stuck = false);
     crew.runFor(1_000);
