@@ -126,6 +126,10 @@ final class Database {
 
   boolean anyStarted;
   boolean hasSecrets;
+
+  /** Whether rows with a few copies are emitted in parts, as those with millions really are. */
+  boolean emitsInParts;
+
   boolean migrates;
   boolean secretsMoved;
 

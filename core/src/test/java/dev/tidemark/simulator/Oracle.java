@@ -597,7 +597,7 @@ final class Oracle implements Judge {
                 report.pos(),
                 lane.state() == TableState.LIVE
                     ? Share.WHOLE
-                    : lane.byPage() ? Share.SOME_COPIES : Share.SOME_ROWS,
+                    : lane.byPage() || database.emitsInParts ? Share.SOME_COPIES : Share.SOME_ROWS,
                 IntStream.of(history));
         require(
             database.laneFunctions.agree(
@@ -718,7 +718,7 @@ final class Oracle implements Judge {
     WHOLE,
     /** Of each row, all copies or none. */
     SOME_ROWS,
-    /** Of no row more copies than the source, as in a copy by page. */
+    /** Of no row more copies than the source, as in a copy by page or in parts. */
     SOME_COPIES
   }
 
@@ -742,6 +742,9 @@ final class Oracle implements Judge {
                 hasher.lane(image, lanes) != id.lane()
                     || !(share == Share.WHOLE || output.containsKey(image)));
         if (share == Share.SOME_COPIES) {
+          if (database.emitsInParts && !mirror.progress.byPage() && !expected.equals(output)) {
+            world.count("row emitted in part");
+          }
           expected.replaceAll((image, count) -> Math.min(count, output.get(image)));
         }
         if (expected.equals(output)) {

@@ -183,6 +183,19 @@ final class SimulatedSession implements Session, Protection {
 
   @Override
   public long mark(List<byte[]> marks) {
+    if (database.emitsInParts
+        && database.world.stormy
+        && Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.High high
+        && database.find(high.placement().table()).filter(table -> !table.keyed).isPresent()
+        && database.world.chance(0.6)) {
+      // No row here has so many copies that a reader would ask for a part.
+      log(List.of(high.part(1 + database.world.random.nextInt(2)).encode()));
+      database.world.sleep(database.world.random.nextInt(200));
+    }
+    return log(marks);
+  }
+
+  private long log(List<byte[]> marks) {
     List<Consumer<LogListener>> entries = new ArrayList<>();
     marks.forEach(mark -> entries.add(listener -> listener.mark(Slice.of(mark))));
     return connection.call(() -> {

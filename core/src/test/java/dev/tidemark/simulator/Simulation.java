@@ -53,6 +53,7 @@ public final class Simulation {
     database.pages.lookUpsFail = seed % 13 == 4;
     database.hasSecrets = setup.config().excludesColumns();
     database.migrates = seed % 2 == 0;
+    database.emitsInParts = !setup.canTruncate() && seed % 5 < 2;
     broker =
         new Broker(
             world, new Oracle(world, database, setup.canTruncate()), setup.config().shards());

@@ -81,6 +81,7 @@ class SimulatorTest {
           "resend",
           "secret disguised",
           "retraction in a later lane",
+          "row emitted in part",
           "scan by key",
           "scan by key for a repair",
           "scan by page for a repair",

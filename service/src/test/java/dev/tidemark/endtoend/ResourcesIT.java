@@ -155,7 +155,6 @@ class ResourcesIT {
 
   /** A shard emits all that it has for one position before it turns to the next change. */
   @Test
-  @KnownIssue("all copies of one row in a debezium table are emitted at once, and the shard waits")
   void identicalRowsAreCopiedInChunksLikeOthers() {
     assertIdenticalRowsComeAtManyPositions(PostgresServer::hidePages);
   }

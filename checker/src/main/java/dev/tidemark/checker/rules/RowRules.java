@@ -6,6 +6,8 @@ import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.RowIdentity;
 import dev.tidemark.checker.evidence.SourceChange;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +20,9 @@ import java.util.function.Consumer;
  * only be no higher than the source's. One that is too low then shows once the table is live.
  */
 final class RowRules {
+  /** So many records of one row at one position may be only a part of its copies. */
+  private static final int LEAST_PART_COPIES = 100;
+
   private final int lanes;
   private final long disturbedPos;
   private final boolean emptiesByDeletes;
@@ -25,6 +30,15 @@ final class RowRules {
   private final RowCounts counts;
   private final Longs emitted = new Longs();
   private final Longs written = new Longs();
+
+  /** The rows that have had enough records for a part at this position. */
+  private final Set<Long> parts = new HashSet<>();
+
+  /** The rows that have come in a part, and have yet to reach the source's count. */
+  private final Set<Long> unfinished = new HashSet<>();
+
+  private long repeatedRow;
+  private int repeats;
   private final BitSet exact = new BitSet();
   private final BitSet wasExact = new BitSet();
   private boolean sourceWasEmptied;
@@ -82,6 +96,14 @@ final class RowRules {
       counts.addToOutput(record.after(), record.count(), lane);
       return;
     }
+    if (record.commit() == 0) {
+      long row = record.after() == RowIdentity.NONE ? record.before() : record.after();
+      repeats = row == repeatedRow ? repeats + 1 : 1;
+      repeatedRow = row;
+      if (repeats == LEAST_PART_COPIES) {
+        parts.add(row);
+      }
+    }
     if (record.truncates()) {
       counts.emptyOutput(lane);
     }
@@ -114,6 +136,7 @@ final class RowRules {
     if (exact.cardinality() == lanes) {
       // The rows whose lane is not known are in one of them.
       exact.set(lanes);
+      unfinished.clear();
     } else if (byPage) {
       requireNoSurplus(emitted, pos);
       if (copying) {
@@ -136,8 +159,15 @@ final class RowRules {
   private void judgeTouchedRows(long pos, boolean copying) {
     for (int index = 0; index < emitted.size(); index++) {
       long row = emitted.get(index);
-      if (!(emptiesByDeletes && sourceWasEmptied && counts.inOutput(row) == 0)) {
+      if (counts.inOutput(row) != counts.inSource(row)
+          && (parts.contains(row) || (copying && unfinished.contains(row)))) {
+        unfinished.add(row);
+        if (copying) {
+          requireNoSurplus(row, pos);
+        }
+      } else if (!(emptiesByDeletes && sourceWasEmptied && counts.inOutput(row) == 0)) {
         requireEqual(row, pos, "a row was emitted with a wrong count");
+        unfinished.remove(row);
         if (copying) {
           counts.settle(row);
         }
@@ -145,7 +175,11 @@ final class RowRules {
     }
     for (int index = 0; index < written.size(); index++) {
       long row = written.get(index);
-      if (counts.settled(row) || (pos < disturbedPos && counts.inOutput(row) != 0)) {
+      if (unfinished.contains(row)) {
+        if (copying) {
+          requireNoSurplus(row, pos);
+        }
+      } else if (counts.settled(row) || (pos < disturbedPos && counts.inOutput(row) != 0)) {
         requireEqual(row, pos, "a row that was copied missed a change");
       }
     }
@@ -153,10 +187,13 @@ final class RowRules {
 
   private void requireNoSurplus(Longs rows, long pos) {
     for (int index = 0; index < rows.size(); index++) {
-      long row = rows.get(index);
-      if (counts.inOutput(row) > counts.inSource(row)) {
-        broken.accept("a copy by page has too many of a row at pos " + pos + "; " + describe(row));
-      }
+      requireNoSurplus(rows.get(index), pos);
+    }
+  }
+
+  private void requireNoSurplus(long row, long pos) {
+    if (counts.inOutput(row) > counts.inSource(row)) {
+      broken.accept("a copy has too many of a row at pos " + pos + "; " + describe(row));
     }
   }
 
@@ -175,6 +212,8 @@ final class RowRules {
   void forgetTouchedRows() {
     emitted.clear();
     written.clear();
+    parts.clear();
+    repeats = 0;
   }
 
   void forgetPosition() {

@@ -28,6 +28,12 @@ final class ChunkStager {
    */
   private static final int MARKS_AHEAD = 2;
 
+  /** A row whose records fill more chunks than this is emitted in parts of that size. */
+  private static final int CHUNKS_PER_PART = 8;
+
+  /** A merger saves such a row's image, so it must be small. docs/guarantees.md has this number. */
+  private static final int LEAST_PART_COPIES = 100;
+
   private final JobContext context;
   private final Terms terms;
   private final long roomBytes;
@@ -37,6 +43,8 @@ final class ChunkStager {
   private final Deque<Long> unmerged = new ArrayDeque<>();
   private long markedMillis;
   private boolean hasRow;
+  private long partCopies;
+  private long partsLeft;
   private Mark.@Nullable High staged;
 
   /** Stages the first bucket. Only {@link #step} uses the session. */
@@ -53,23 +61,29 @@ final class ChunkStager {
   }
 
   TaskRunner.Step step(long nowMillis) {
-    if (staged != null) {
-      if (left.isEmpty()) {
-        return context.finish(staged);
-      }
-      unmerged.add(context.mark(staged));
-      markedMillis = nowMillis;
-      staged = null;
-    } else if (unmerged.size() >= MARKS_AHEAD) {
+    if (unmerged.size() >= MARKS_AHEAD) {
       if (context.ports().progress().pos(context.placement()) < unmerged.getFirst()) {
         requireUnmergedMarks(nowMillis);
         return TaskRunner.Step.WAITING;
       }
       unmerged.removeFirst();
-    } else {
+    } else if (staged == null) {
       staged = stageNext();
+    } else if (partsLeft > 0) {
+      partsLeft--;
+      mark(staged.part(partCopies), nowMillis);
+    } else if (left.isEmpty()) {
+      return context.finish(staged);
+    } else {
+      mark(staged, nowMillis);
+      staged = null;
     }
     return TaskRunner.Step.BUSY;
+  }
+
+  private void mark(Mark.High high, long nowMillis) {
+    unmerged.add(context.mark(high));
+    markedMillis = nowMillis;
   }
 
   /** No merger need ever reach a mark that a failover has undone. */
@@ -91,6 +105,8 @@ final class ChunkStager {
     if (toHash < wanted.toHash()) {
       left.addFirst(new Chunk(wanted.range(), toHash, wanted.toHash()));
     }
+    partCopies = CHUNKS_PER_PART * context.limits().chunkBytes() / lanes.heaviest().recordBytes();
+    partsLeft = partCopies < LEAST_PART_COPIES ? 0 : (lanes.heaviest().records() - 1) / partCopies;
     return new Mark.High(
         placement,
         context.generation(),

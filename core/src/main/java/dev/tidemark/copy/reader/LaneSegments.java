@@ -11,11 +11,19 @@ import java.util.List;
 
 /** Deals a chunk's rows out to its lanes. */
 final class LaneSegments {
+  /** A row that takes this many records, as its format has no counts. */
+  record RepeatedRow(long recordBytes, long records) {
+    long bytes() {
+      return recordBytes * records;
+    }
+  }
+
   private final List<List<Segment>> lanes = new ArrayList<>();
   private final Segment.Builder[] builders;
   private final boolean counts;
   private final RowHasher hasher;
   private long bytes;
+  private RepeatedRow heaviest = new RepeatedRow(1, 0);
 
   LaneSegments(Capture capture, int laneCount) {
     counts = capture.settings().format().hasCounts();
@@ -42,11 +50,18 @@ final class LaneSegments {
     builders[hasher.lane(image, row.hash(), builders.length)].add(place, image, row.count());
     long records = counts ? 1 : Math.max(1, Math.abs(PairedCount.net(row.count())));
     bytes += (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * records;
+    if (records > 1 && (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * records > heaviest.bytes()) {
+      heaviest = new RepeatedRow(image.length() + ReadJob.ROW_OVERHEAD_BYTES, records);
+    }
   }
 
   /** About what the rows so far will take as output. */
   long bytes() {
     return bytes;
+  }
+
+  RepeatedRow heaviest() {
+    return heaviest;
   }
 
   List<List<Segment>> finish() {

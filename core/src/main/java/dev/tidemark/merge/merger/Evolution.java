@@ -93,6 +93,10 @@ record Evolution(Alteration alteration, Capture next) {
     if (table.isPresent()
         && isExact
         && (copy == null ? lane.isLive() : copy.survives(table.get()))) {
+      if (copy != null) {
+        copy.partlyEmitted.alter(
+            alteration.conversion(old.shape().names(), next.shape().names())::apply);
+      }
       lane.goOnAltered(table.get());
     } else {
       lane.freeze(Recopy.SCHEMA);

@@ -1,6 +1,8 @@
 package dev.tidemark.merge.merger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.merge.window.KeyReconciler;
@@ -71,7 +73,9 @@ final class LaneCopy implements CopyView, AutoCloseable {
       Windows.Saved windows,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPage,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long file) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long file,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<PartlyEmittedRows.Saved> partlyEmitted) {
 
     static Saved start(Terms terms, Capture capture) {
       // A repair that can go by key needs no pages.
@@ -82,7 +86,18 @@ final class LaneCopy implements CopyView, AutoCloseable {
       boolean readsNothing = terms.mode() == Mode.RETRACT;
       long barrier = readsNothing ? 0 : UNKNOWN;
       return new Saved(
-          terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0, byPage, 0);
+          terms,
+          barrier,
+          readsNothing,
+          null,
+          List.of(),
+          0,
+          0,
+          Windows.Saved.NONE,
+          0,
+          byPage,
+          0,
+          List.of());
     }
 
     /**
@@ -93,7 +108,18 @@ final class LaneCopy implements CopyView, AutoCloseable {
       long barrier = ended == null ? 0 : ended.barrier();
       boolean past = ended == null || ended.pastBarrier();
       return new Saved(
-          terms, barrier, past, null, List.of(), 0, 0, Windows.Saved.NONE, txid, false, 0);
+          terms,
+          barrier,
+          past,
+          null,
+          List.of(),
+          0,
+          0,
+          Windows.Saved.NONE,
+          txid,
+          false,
+          0,
+          List.of());
     }
 
     /**
@@ -119,12 +145,14 @@ final class LaneCopy implements CopyView, AutoCloseable {
           Windows.Saved.NONE,
           txid,
           byPage,
-          file);
+          file,
+          partlyEmitted);
     }
   }
 
   final Windows windows;
   final RowHasher hasher;
+  final PartlyEmittedRows partlyEmitted;
 
   private final LaneState lane;
   private final ShardContext shard;
@@ -157,6 +185,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     hasher = capture.hasher();
     this.capture = saved.byPage() ? capture : capture.notByPage();
     file = saved.file();
+    partlyEmitted = new PartlyEmittedRows(saved.partlyEmitted());
     this.windows = windows;
     terms = saved.terms();
     mode = terms.mode();
@@ -187,7 +216,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
         windows.save(),
         truncatedBy,
         capture.byPage(),
-        file);
+        file,
+        partlyEmitted.save());
   }
 
   /** Takes its place under a shape in which the rows mean the same. */
@@ -229,6 +259,14 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   boolean covers(Slice located, long hash) {
     return coverage.contains(located, hash);
+  }
+
+  /**
+   * Whether the delete of an uncovered row takes back a copy that was emitted in a part. So a first
+   * copy never leaves consumers with more copies than the source has.
+   */
+  boolean deletesAnEmittedCopy(Slice image) {
+    return mode == Mode.FRESH && partlyEmitted.delete(image);
   }
 
   /** After a truncate no start mark tells the table's size, but its changes add up to it. */
@@ -298,14 +336,22 @@ final class LaneCopy implements CopyView, AutoCloseable {
     return windows.isOpen(high.read())
         && high.token().seesAllBelow(barrier)
         && (truncatedBy == 0 || high.token().sees(truncatedBy))
-        && coverage.admits(high.chunk());
+        && coverage.admits(high.chunk())
+        // By page, a delete could not tell whether its copy is among those that were emitted.
+        && !(high.partCopies() > 0 && capture.byPage() && mode == Mode.FRESH);
   }
 
-  /** Gives the chunk's rows as they are at the high mark, and covers it. */
-  void reconcile(Mark.High high, List<Segment> staged, Consumer<Segment> sink) {
+  /** Gives the chunk's rows as they are at the high mark, and covers it unless that is a part. */
+  void reconcile(Mark.High high, List<Segment> staged, Consumer<Segment> output) {
+    boolean isPart = high.partCopies() > 0;
+    Consumer<Segment> sink =
+        isPart ? partlyEmitted.emitting(high.partCopies(), hasher, output) : output;
+    Predicate<Slice> inRange = axis.within(high.chunk().range());
+    Predicate<Slice> inChunk =
+        image -> high.chunk().hasHash(hasher.hash(image)) && inRange.test(image);
     try (RowMultiset unseen = shard.spills.newTally(hasher)) {
-      Predicate<Slice> inRange = axis.within(high.chunk().range());
       windows.fold(high, located -> inRange.test(located) ? axis.image(located) : null, unseen);
+      partlyEmitted.subtract(inChunk, unseen::add);
       if (windows.isByKey(high.read())) {
         new KeyReconciler(capture, unseen.sorted(), high.repair(), sink).run(staged);
       } else if (UnorderedReconciler.appliesTo(staged)) {
@@ -314,6 +360,11 @@ final class LaneCopy implements CopyView, AutoCloseable {
         new Reconciler(hasher, unseen.sorted(), high.repair(), sink).run(staged);
       }
     }
+    if (isPart) {
+      return;
+    }
+
+    partlyEmitted.forget(inChunk);
     boolean paired = high.repair() && windows.isByKey(high.read());
     for (Segment segment : staged) {
       copiedRows += paired ? PairedCount.read(segment.digest().rows()) : segment.copies();

@@ -185,6 +185,11 @@ final class LaneMerger {
     }
     LaneEmitter emitter = lane.output.emitter;
     boolean early = keepIfUncovered(lane, before, -1);
+    LaneCopy copy = lane.copy();
+    if (early && before != null && copy != null && copy.deletesAnEmittedCopy(before.image())) {
+      before = new Half(before.image(), before.located(), before.hash(), true);
+      early = false;
+    }
     early |= keepIfUncovered(lane, after, 1);
     if (early) {
       lane.emitEarly(image(before, true), image(after, true));

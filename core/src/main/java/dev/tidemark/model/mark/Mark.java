@@ -442,6 +442,8 @@ public sealed interface Mark {
    * @param staged one entry per lane
    * @param repair whether the rows emitted before this generation have been subtracted
    * @param closes whether this is the read's last chunk
+   * @param partCopies zero, or the size of a part: the mark then covers nothing, and asks only for
+   *     this many copies of each row that has more
    */
   record High(
       Placement placement,
@@ -451,8 +453,26 @@ public sealed interface Mark {
       Chunk chunk,
       List<Staged> staged,
       boolean repair,
-      boolean closes)
+      boolean closes,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long partCopies)
       implements ForTable {
+    public High(
+        Placement placement,
+        long generation,
+        long read,
+        Token token,
+        Chunk chunk,
+        List<Staged> staged,
+        boolean repair,
+        boolean closes) {
+      this(placement, generation, read, token, chunk, staged, repair, closes, 0);
+    }
+
+    /** Any number of these may come before this mark. */
+    public High part(long copies) {
+      return new High(placement, generation, read, token, chunk, staged, repair, false, copies);
+    }
+
     /** What each of this shard's lanes gets, in order. */
     public List<Staged> stagedFor(int shard) {
       return placement.lanesIn(shard).stream().map(staged::get).toList();
