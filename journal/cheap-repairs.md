@@ -35,10 +35,10 @@ A large table that was written to only during the gap is therefore read twice. T
 
 Three things were wasteful, and each has its own cure.
 
-- **The search.** `SeqSearch` guesses an offset from the seqs that it has seen, and halves only where that fails. A topic with few markers takes two probes.
+- **The search.** `SeqSearch` guesses an offset from the seqs that it has seen, and halves only where that fails. The probe that lands near enough goes on as the read.
 - **The fetch.** A read that may stop anywhere begins with one batch at a time, and grows with what it has read (`FetchSize`). Checking a bookmark is now part of the read that uses it.
   As a read of its own, it fetched 2 MiB of the shared topic for each small table, which made their repair quadratic.
-- **The cuts.** The lanes' records are laid end to end, and cut into pieces of about four chunks or more. Each piece used to have a part of every lane.
+- **The cuts.** The lanes' records are laid end to end, and cut into pieces of about eight chunks or more. Each piece used to have a part of every lane.
 
 Before a scan opens, each lane's first record is looked for, as a retention takes the oldest first.
 

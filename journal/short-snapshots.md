@@ -89,7 +89,7 @@ The oldest snapshot in those runs was 0.5 s old.
 
 - **A keyless table's repair holds one snapshot unless it [goes by page](cheap-repairs.md), even if it has an index.** Ranges would do if the earlier output were first stored by region, and not by hash: each region's task would sort its share
   along the index on its own disk, and subtract from each chunk the rows in its range. That would also spare keyed tables the staging above.
-- **`verify` holds one snapshot for each table,** though it now waits for the cap only between tables. It cuts the topic to one token. Many tokens would need the keys that were touched, or a token for each range.
+- **`verify` holds one snapshot for a table with no index.** Any other large table has [a token for each range](verify.md#short-snapshots).
 - **A tie, a range that has outgrown its readers, and a table of huge rows that would otherwise be scanned** are read under one snapshot, at full speed.
 - **The store** gives its rows no places, so its keyed scans share a snapshot.
 - **The window's cost** still grows as the square of a scan's length.

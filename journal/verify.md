@@ -26,5 +26,15 @@ junk and deletes a topic's head, and checks the report and the cure.
 That test showed one more fault. The forged record had the `seq` that the healing truncate was given
 next, so a consumer that skips what it has passed would have missed the truncate. It now jumps ahead.
 
+## Short snapshots
+A table of 32 chunks or more is read in ranges of an index. A row's values put it in one range, so each half of a record counts if that range's token saw it. The proof is as strong as under one snapshot.
+The highest values are read first, as a table that is appended to would keep its end out of reach. Smaller tables are still read in one sequential scan, which does not depend on the index that the copy used.
+
+| for a table with no index, or one whose index is scattered | verdict |
+|---|---|
+| Read by page, and judge by page | Records have no pages. |
+| Read by page, and leave out the rows that changed meanwhile | The rows are summed before those are known. Keeping a hash of each would take 480 GB for 6 TB. |
+| **A scattered index is used all the same, and with none there is one snapshot** | Chosen. Random reads can be slowed without harm, and a snapshot cannot. |
+
 ## Figures
 4,000 tables of 100 rows in shared topics took 17 s at a load average of 100 (7c4aac0, PostgreSQL 18).

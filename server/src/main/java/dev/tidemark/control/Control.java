@@ -199,6 +199,10 @@ public final class Control implements AutoCloseable {
   }
 
   /** Refuses a source other than the pipeline's, whose positions would mean nothing to it. */
+  public long chunkBytes() {
+    return config.copy().chunkBytes();
+  }
+
   public Session connect() {
     Catalog.Binding binding = binding();
     Halts.heed(binding, Halt::isOfAll);

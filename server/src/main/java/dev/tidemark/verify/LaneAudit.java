@@ -1,7 +1,6 @@
 package dev.tidemark.verify;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.output.Op;
@@ -22,7 +21,7 @@ final class LaneAudit {
   private final @Nullable RemainingRecords remaining;
   private final boolean changesImages;
   private Digest atStart = Digest.EMPTY;
-  private @Nullable Token token;
+  private @Nullable SourceRanges source;
 
   /** With {@code byDigest}, only the records after {@code start} are added up. */
   LaneAudit(
@@ -79,9 +78,9 @@ final class LaneAudit {
     return byKey == null ? 0 : byKey.holes();
   }
 
-  /** From now on, only the transactions that this token saw count. */
-  void limitTo(Token snapshot) {
-    token = snapshot;
+  /** From now on, only the changes that this read of the source saw count. */
+  void limitTo(SourceRanges read) {
+    source = read;
   }
 
   /** {@code lastSeq} is one that the lane is known to have committed. Returns the flaws. */
@@ -111,25 +110,32 @@ final class LaneAudit {
     return oldest.get();
   }
 
-  /** What was emitted before the round may be of another history, whose ids no token knows. */
+  /** For a compacted table, whose records have both their rows in one range. */
   private boolean isSeen(OutputRow row) {
-    return token == null || row.seq() <= start.seq() || row.txid() == 0 || token.sees(row.txid());
+    Slice image = row.after() == null ? row.before() : row.after();
+    return image == null || isSeen(row, image);
+  }
+
+  /** What was emitted before the round may be of another history, whose ids no token knows. */
+  private boolean isSeen(OutputRow row, Slice image) {
+    return source == null
+        || row.seq() <= start.seq()
+        || row.txid() == 0
+        || source.sees(row.txid(), image);
   }
 
   private void add(OutputRow outputRow) {
     if (outputRow.op() == Op.TRUNCATE) {
       replay.flaw("seq " + outputRow.seq() + " is a truncate that progress does not know of");
     }
-    if (isSeen(outputRow)) {
-      add(outputRow.seq(), outputRow.before(), -outputRow.count());
-      add(outputRow.seq(), outputRow.after(), outputRow.count());
-    }
+    add(outputRow, outputRow.before(), -outputRow.count());
+    add(outputRow, outputRow.after(), outputRow.count());
   }
 
-  private void add(long seq, @Nullable Slice image, long count) {
-    if (image != null) {
+  private void add(OutputRow row, @Nullable Slice image, long count) {
+    if (image != null && isSeen(row, image)) {
       sum.add(image, count);
-      atStart = changesImages && seq <= start.seq() ? atStart.plus(image, count) : atStart;
+      atStart = changesImages && row.seq() <= start.seq() ? atStart.plus(image, count) : atStart;
     }
   }
 }

@@ -22,7 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Compares some live tables once: one scan of each, and one reading of each partition. */
+/** Compares some live tables once: one reading of each, and one reading of each partition. */
 final class Round {
   private static final int THREADS = 8;
   private static final Duration NAP = Duration.ofMillis(20);
@@ -134,6 +134,12 @@ final class Round {
     }
 
     void read(TableAudit table) {
+      while (table.hasUnreadRows()) {
+        readPart(table);
+      }
+    }
+
+    private void readPart(TableAudit table) {
       Session open = session();
       LongAdder bytes = new LongAdder();
       try {
@@ -142,7 +148,7 @@ final class Round {
         table.obstruct(String.valueOf(e.getMessage()));
         close();
       }
-      // Waiting for the cap any sooner would hold the table's snapshot for longer.
+      // Waiting for the cap any sooner would hold the snapshot for longer.
       long startNanos = System.nanoTime();
       access.pace().accept(bytes.sum());
       if (System.nanoTime() - startNanos > LONGEST_SILENCE_NANOS) {

@@ -1,8 +1,6 @@
 package dev.tidemark.verify;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.chunk.Range;
-import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
@@ -12,7 +10,6 @@ import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.encoding.FormerShapes;
 import dev.tidemark.source.RowSink;
 import dev.tidemark.source.Session;
-import dev.tidemark.source.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,22 +19,25 @@ import org.jspecify.annotations.Nullable;
 /** One table's part in a round. */
 final class TableAudit implements AutoCloseable {
   private final Capture capture;
+  private final SourceRanges source;
   private final TableDifference balance;
   private final @Nullable CompactedAudit compacted;
   private final List<LaneAudit> lanes;
   private final List<String> flaws = new ArrayList<>();
   private long sourceRows;
-  private @Nullable Token token;
+
   private @Nullable String obstacle;
 
   TableAudit(
       Capture capture,
       List<LaneProgress> start,
       List<FormerShapes> shapes,
+      SourceRanges.Plan plan,
       TableDifference balance,
       boolean byDigest,
       @Nullable CompactedAudit compacted) {
     this.capture = capture;
+    source = new SourceRanges(capture.shape(), plan);
     this.balance = balance;
     this.compacted = compacted;
     lanes =
@@ -85,13 +85,20 @@ final class TableAudit implements AutoCloseable {
     return flaws;
   }
 
-  /** The snapshot lasts no longer than the scan. {@code pace} is told of the bytes read. */
+  boolean hasUnreadRows() {
+    return obstacle == null && !source.isDone();
+  }
+
+  /** As {@link SourceRanges#hasUnplacedValue}. */
+  boolean hasUnplacedValue() {
+    return source.hasUnplacedValue();
+  }
+
+  /** Reads under one more snapshot, which it closes. {@code pace} is told of the bytes read. */
   void readSource(Session session, LongConsumer pace) {
-    try (TableDifference.Part sum = balance.new Part();
-        Snapshot snapshot = session.snapshot(capture.shape())) {
-      snapshot.read(
-          List.of(),
-          Range.ALL,
+    try (TableDifference.Part sum = balance.new Part()) {
+      source.readNext(
+          session,
           new RowSink() {
             private long aheadBytes;
 
@@ -113,17 +120,21 @@ final class TableAudit implements AutoCloseable {
               aheadBytes = 0;
             }
           });
-      token = snapshot.token();
     }
   }
 
   /** Call once the settled records are in. */
   void limitToSnapshot() {
-    Optional.ofNullable(token).ifPresent(seen -> lanes.forEach(lane -> lane.limitTo(seen)));
+    if (obstacle == null && !source.hasUnplacedValue()) {
+      lanes.forEach(lane -> lane.limitTo(source));
+    }
   }
 
   /** {@code reached} was committed before the topics' last reading began. */
   void finish(List<LaneProgress> reached, TopicReader topics) {
+    if (source.hasUnplacedValue()) {
+      obstruct("one of its values has no place in the order of its index");
+    }
     if (!continuesIn(reached)) {
       return;
     }
@@ -160,7 +171,7 @@ final class TableAudit implements AutoCloseable {
   }
 
   boolean sawAllBelow(long txid) {
-    return token != null && token.seesAllBelow(txid);
+    return source.sawAllBelow(txid);
   }
 
   List<String> notes() {

@@ -2,6 +2,7 @@ package dev.tidemark.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.cluster.coordinator.tables.ChunkColumns;
 import dev.tidemark.control.Control;
 import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
@@ -53,6 +54,10 @@ public final class Verifier {
       "it seems to differ, but a transaction that is still open in the source may be why";
 
   private static final int MAX_TALLIES = 64;
+
+  /** A smaller table is read in about a second, and best with no help from an index. */
+  private static final int RANGES_FROM_CHUNKS = 32;
+
   private static final Duration NAP = Duration.ofMillis(250);
 
   /**
@@ -77,6 +82,10 @@ public final class Verifier {
     final Set<Integer> suspects = new HashSet<>();
     int buckets;
     int rounds;
+    long bytes;
+
+    /** Whether ranges have failed for one of its values. */
+    boolean mustBeReadWhole;
 
     /** Whether the digest in progress stands in for records that have expired. */
     boolean byDigest;
@@ -225,6 +234,10 @@ public final class Verifier {
   private Map<TableName, Description> describe(List<Open> batch) {
     Map<TableName, Description> descriptions = new HashMap<>();
     try (Session session = access.control().connect()) {
+      for (Session.Listing listing : session.list()) {
+        Optional.ofNullable(open.get(listing.name()))
+            .ifPresent(table -> table.bytes = listing.bytes());
+      }
       for (Description found :
           session.capture(batch.stream().map(table -> table.placement.table()).toList())) {
         if (found instanceof Description.Usable(Shape shape)) {
@@ -246,8 +259,8 @@ public final class Verifier {
       retry(table, "the source does not have it as it was captured");
       return Optional.empty();
     }
+    long rows = lanes.stream().mapToLong(lane -> lane.digest().rows()).sum();
     if (table.buckets == 0) {
-      long rows = lanes.stream().mapToLong(lane -> lane.digest().rows()).sum();
       table.buckets = bucketsFor(rows);
     }
     Capture capture =
@@ -270,12 +283,24 @@ public final class Verifier {
                 new LatestByKey(shareBytes / 2, access.spillDirectory()),
                 access.expires().test(table.placement))
             : null;
-    TableAudit audit = new TableAudit(capture, lanes, shapes, balance, table.byDigest, compacted);
+    TableAudit audit =
+        new TableAudit(
+            capture, lanes, shapes, plan(table, capture, rows), balance, table.byDigest, compacted);
     table.carry = table.byDigest && audit.hasCarry() ? carries.of(audit).orElse(null) : null;
     if (table.carry != null) {
       balance.add(table.carry.digest());
     }
     return Optional.of(audit);
+  }
+
+  private SourceRanges.Plan plan(Open table, Capture capture, long rows) {
+    long chunks = table.bytes / access.control().chunkBytes();
+    List<Integer> columns = ChunkColumns.choose(capture.shape(), Optional.empty());
+    // A compacted topic is compared key by key, so a key must stay in its range.
+    boolean movesKeys = capture.isCompacted() && !capture.shape().key().containsAll(columns);
+    return chunks < RANGES_FROM_CHUNKS || table.mustBeReadWhole || movesKeys
+        ? SourceRanges.Plan.WHOLE
+        : new SourceRanges.Plan(columns, 1 + rows / chunks, rows);
   }
 
   private Optional<FormerShapes> formerShapes(Capture capture, LaneProgress lane) {
@@ -294,6 +319,7 @@ public final class Verifier {
     TableName name = audit.placement().table();
     Open table = requireNonNull(open.get(name));
     Set<Integer> unequal = audit.balance().unequalBuckets();
+    table.mustBeReadWhole |= audit.hasUnplacedValue();
     if (audit.obstacle().isPresent()) {
       retry(table, audit.obstacle().get());
     } else if (!table.byDigest && audit.lacksRecords() && access.expires().test(table.placement)) {

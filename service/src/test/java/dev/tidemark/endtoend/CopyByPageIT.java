@@ -59,36 +59,44 @@ class CopyByPageIT {
   }
 
   @Test
-  void everyWayOfWritingARowKeepsTheCopyExactAndItsSnapshotsShort() {
+  void everyWayOfWritingARowKeepsACopyAndARepairExactAndTheirSnapshotsShort() {
     try (Rig rig = copying()) {
       rig.checker().close();
       rig.stopLoad();
       server(rig).execute("ALTER TABLE heap ADD note text");
-      String somePage = "ctid >= '(%1$d,0)' AND ctid < '(%1$d,4)'";
-      long pages = Long.parseLong(server(rig).query("SELECT pg_relation_size('heap') / 8192"));
-      Set<Long> generations = new TreeSet<>();
-      double oldestSeconds = 0;
-      for (int turn = 0; !rig.watch().isIn(HEAP, TableState.LIVE); turn++) {
-        String here = somePage.formatted(turn * 7919L % pages);
-        String there = somePage.formatted(turn * 104_729L % pages);
-        server(rig)
-            .execute(
-                "UPDATE heap SET note = note WHERE " + here,
-                "INSERT INTO heap SELECT * FROM heap WHERE " + there,
-                "BEGIN; SAVEPOINT s; DELETE FROM heap WHERE %s; ROLLBACK TO s; DELETE FROM heap WHERE %s; COMMIT"
-                    .formatted(here, there),
-                "UPDATE heap SET note = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 300) n) WHERE "
-                    + here,
-                "COPY (SELECT * FROM heap LIMIT 5) TO '%1$s'; COPY heap FROM '%1$s'"
-                    .formatted(server(rig).dataDirectory().resolve("rows.txt")));
-        oldestSeconds = Math.max(oldestSeconds, oldestSnapshotSeconds(rig));
-        generations.add(lane(rig).byPage() ? lane(rig).generation() : 0);
-      }
+      writeInEveryWayUntilLive(rig);
 
-      assertThat(generations).filteredOn(generation -> generation != 0).hasSize(1);
-      assertThat(oldestSeconds).isLessThan(15);
-      rig.run("verify").succeeded();
+      rig.run("resnapshot", "--all").succeeded();
+      rig.watch().await("the repair runs", () -> rig.watch().isIn(HEAP, TableState.REPAIRING));
+      writeInEveryWayUntilLive(rig);
     }
+  }
+
+  private static void writeInEveryWayUntilLive(Rig rig) {
+    String somePage = "ctid >= '(%1$d,0)' AND ctid < '(%1$d,4)'";
+    long pages = Long.parseLong(server(rig).query("SELECT pg_relation_size('heap') / 8192"));
+    Set<Long> generations = new TreeSet<>();
+    double oldestSeconds = 0;
+    for (int turn = 0; !rig.watch().isIn(HEAP, TableState.LIVE); turn++) {
+      String here = somePage.formatted(turn * 7919L % pages);
+      String there = somePage.formatted(turn * 104_729L % pages);
+      server(rig)
+          .execute(
+              "UPDATE heap SET note = note WHERE " + here,
+              "INSERT INTO heap SELECT * FROM heap WHERE " + there,
+              "BEGIN; SAVEPOINT s; DELETE FROM heap WHERE %s; ROLLBACK TO s; DELETE FROM heap WHERE %s; COMMIT"
+                  .formatted(here, there),
+              "UPDATE heap SET note = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 300) n) WHERE "
+                  + here,
+              "COPY (SELECT * FROM heap LIMIT 5) TO '%1$s'; COPY heap FROM '%1$s'"
+                  .formatted(server(rig).dataDirectory().resolve("rows.txt")));
+      oldestSeconds = Math.max(oldestSeconds, oldestSnapshotSeconds(rig));
+      generations.add(lane(rig).byPage() ? lane(rig).generation() : 0);
+    }
+
+    assertThat(generations).filteredOn(generation -> generation != 0).hasSize(1);
+    assertThat(oldestSeconds).isLessThan(15);
+    rig.run("verify").succeeded();
   }
 
   private static Rig copying() {

@@ -45,9 +45,9 @@ public record ScanLayout(int sourcePieces, boolean repair, int stretches) {
     return repair ? sourcePieces + outputPieces(stretches) : sourcePieces;
   }
 
-  /** Each costs a search of the topic, so none is much smaller than four chunks. */
+  /** Each costs a search of the topic, so none is much smaller than eight chunks. */
   public static int outputPieces(int stretches) {
-    return Math.max(1, stretches / 4);
+    return Math.max(1, stretches / 8);
   }
 
   public static int stretchOf(long hash, int stretches) {

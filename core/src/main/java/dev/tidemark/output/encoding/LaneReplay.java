@@ -74,6 +74,11 @@ public final class LaneReplay {
     }
   }
 
+  /** For a reader that begins just after the last record below the first seq. */
+  public void skipToFirstSeq() {
+    skippedSeq = firstSeq - 1;
+  }
+
   /** Notes a hole if the records have not reached this seq. */
   public void expect(long lastSeq) {
     if (seq < lastSeq) {

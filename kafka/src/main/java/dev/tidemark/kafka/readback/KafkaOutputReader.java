@@ -12,7 +12,6 @@ import dev.tidemark.output.encoding.LaneReplay;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
@@ -26,7 +25,11 @@ public final class KafkaOutputReader implements OutputReader {
   /** How far a step of a search looks for the lane's next record, among those of others. */
   private static final long NEAR_RECORDS = 20_000;
 
-  private record LaneId(TableName table, int index) {}
+  private record LaneId(TableName table, int index) {
+    static LaneId of(Lane lane) {
+      return new LaneId(lane.capture().name(), lane.index());
+    }
+  }
 
   /**
    * No record of the lane with this seq or a higher one lies below this offset.
@@ -52,9 +55,11 @@ public final class KafkaOutputReader implements OutputReader {
 
   @Override
   public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink) {
-    return lastSeq < firstSeq
-        ? firstSeq - 1
-        : read(new Pass(lane, firstSeq, lastSeq, lastPos, sink)).reached;
+    if (lastSeq < firstSeq) {
+      bookmarks.remove(LaneId.of(lane));
+      return firstSeq - 1;
+    }
+    return read(new Pass(lane, firstSeq, lastSeq, lastPos, sink)).reached;
   }
 
   @Override
@@ -79,18 +84,31 @@ public final class KafkaOutputReader implements OutputReader {
     return topics.start(lane.capture().placement(), lane.index()).offset() > 0;
   }
 
+  /** It follows the read of that record, whose batch it need not fetch again. */
   @Override
   public boolean endsAt(Lane lane, long seq, long pos) {
-    Pass pass = read(new Pass(lane, seq + 1, Long.MAX_VALUE, pos, _ -> {}));
+    Pass pass = new Pass(lane, seq + 1, Long.MAX_VALUE, pos, _ -> {});
+    Bookmark bookmark = bookmarks.get(LaneId.of(lane));
+    if (bookmark != null && bookmark.seq() == seq + 1 && bookmark.lastSeqThere() == seq) {
+      pass.replay.skipToFirstSeq();
+      visit(lane, bookmark.offset() + 1, pass::visit);
+      end(pass);
+    } else {
+      read(pass);
+    }
     return pass.reached == seq && pass.replay.flaws().isEmpty();
   }
 
   private Pass read(Pass pass) {
-    LaneId id = new LaneId(pass.lane.capture().placement().table(), pass.lane.index());
-    Bookmark bookmark = bookmarks.remove(id);
+    Bookmark bookmark = bookmarks.remove(LaneId.of(pass.lane));
     if (bookmark == null || bookmark.seq() != pass.firstSeq || !goOn(pass, bookmark)) {
-      visit(pass.lane, () -> search(pass), 0, pass::visit);
+      search(pass);
     }
+    return end(pass);
+  }
+
+  private Pass end(Pass pass) {
+    LaneId id = LaneId.of(pass.lane);
     if (!pass.replay.flaws().isEmpty()) {
       LOG.warn("the output of {} is damaged: {}", id.table(), pass.replay.flaws().getFirst());
     }
@@ -105,52 +123,65 @@ public final class KafkaOutputReader implements OutputReader {
     boolean[] holds = {false};
     visit(
         pass.lane,
-        bookmark::offset,
         bookmark.offset(),
         record -> {
-          holds[0] =
-              holds[0]
-                  || (pass.replay.table().equals(record.table())
-                      && record.lastSeq() == bookmark.lastSeqThere());
+          holds[0] = holds[0] || (pass.owns(record) && record.lastSeq() == bookmark.lastSeqThere());
           return holds[0] && pass.visit(record);
         });
     return holds[0];
   }
 
-  /**
-   * Begins at {@code inKafka}, or at {@code inSorted} if the partition has been sorted by table.
-   */
-  private void visit(
-      Lane lane, LongSupplier inKafka, long inSorted, Predicate<TopicReader.Stored> visitor) {
+  private void visit(Lane lane, long fromOffset, Predicate<TopicReader.Stored> visitor) {
+    if (!visitSorted(lane, fromOffset, visitor)) {
+      sparing.read(lane.capture().placement(), lane.index(), fromOffset, visitor);
+    }
+  }
+
+  /** False unless the lane's partition is shared, and has been sorted by table. */
+  private boolean visitSorted(Lane lane, long fromOffset, Predicate<TopicReader.Stored> visitor) {
     Placement placement = lane.capture().placement();
-    TopicPartition partition =
-        new TopicPartition(placement.topic(), placement.partition(lane.index()));
-    if (!placement.shared()
-        || !shared
-            .computeIfAbsent(partition, _ -> newShared.get())
-            .read(placement, lane.index(), inSorted, visitor)) {
-      sparing.read(placement, lane.index(), inKafka.getAsLong(), visitor);
+    return placement.shared()
+        && shared
+            .computeIfAbsent(
+                new TopicPartition(placement.topic(), placement.partition(lane.index())),
+                _ -> newShared.get())
+            .read(placement, lane.index(), fromOffset, visitor);
+  }
+
+  /** Finds the first record that is wanted, and reads on from there. */
+  private void search(Pass pass) {
+    if (visitSorted(pass.lane, 0, pass::visit)) {
+      return;
+    }
+    Placement placement = pass.lane.capture().placement();
+    long from = 0;
+    if (SeqSearch.isFar(0, pass.firstSeq)) {
+      long end = topics.endOffset(placement, pass.lane.index());
+      from = SeqSearch.offsetBefore(pass.firstSeq, end, offset -> probe(pass, offset));
+    }
+    if (!pass.hasBegun) {
+      sparing.read(placement, pass.lane.index(), from, pass::visit);
     }
   }
 
-  private long search(Pass pass) {
-    if (!SeqSearch.isFar(0, pass.firstSeq)) {
-      return 0;
-    }
-    long end = topics.endOffset(pass.lane.capture().placement(), pass.lane.index());
-    return SeqSearch.offsetBefore(pass.firstSeq, end, offset -> seqAt(pass, offset));
-  }
-
-  private long seqAt(Pass pass, long offset) {
+  /** The probe that ends a search is also the read, so that its batch is fetched only once. */
+  private long probe(Pass pass, long offset) {
     long[] seq = {SeqSearch.NONE};
     sparing.read(
         pass.lane.capture().placement(),
         pass.lane.index(),
         offset,
         record -> {
-          boolean own = pass.replay.table().equals(record.table()) && record.lastSeq() >= 0;
-          seq[0] = own ? record.lastSeq() : SeqSearch.NONE;
-          return !own && record.offset() < offset + NEAR_RECORDS;
+          if (pass.hasBegun) {
+            return pass.visit(record);
+          }
+          if (!pass.owns(record) || record.lastSeq() < 0) {
+            return record.offset() < offset + NEAR_RECORDS;
+          }
+          seq[0] = record.lastSeq();
+          return seq[0] < pass.firstSeq
+              && !SeqSearch.isFar(seq[0], pass.firstSeq)
+              && pass.visit(record);
         });
     return seq[0];
   }
@@ -168,6 +199,7 @@ public final class KafkaOutputReader implements OutputReader {
     private long offset;
     private long recordLastSeq;
     private boolean stopped;
+    private boolean hasBegun;
 
     Pass(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink) {
       this.lane = lane;
@@ -179,11 +211,16 @@ public final class KafkaOutputReader implements OutputReader {
       replay = new LaneReplay(FormerShapes.none(lane.capture()), firstSeq, this::accept);
     }
 
+    boolean owns(TopicReader.Stored record) {
+      return replay.table().equals(record.table());
+    }
+
     boolean visit(TopicReader.Stored record) {
+      hasBegun = true;
       // Only a truncate can void a stray record. A format that has none must live with it.
       boolean strict =
           !lane.capture().placement().shared() && lane.capture().settings().format().hasTruncate();
-      if (strict || replay.table().equals(record.table())) {
+      if (strict || owns(record)) {
         offset = record.offset();
         recordLastSeq = record.lastSeq();
         replay.accept(record);

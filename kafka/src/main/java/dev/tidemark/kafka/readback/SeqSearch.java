@@ -11,7 +11,10 @@ final class SeqSearch {
   static final long NONE = Long.MAX_VALUE;
 
   /** So few records are cheaper to skip than to search. */
-  private static final long NEAR_SEQS = 256;
+  private static final long NEAR_SEQS = 2048;
+
+  /** A guess aims this far below, as one that lands above is of less use. */
+  private static final long MARGIN_SEQS = 64;
 
   private static final long NEAR_OFFSETS = 2;
   private static final int GUESSES_IN_A_ROW = 3;
@@ -21,7 +24,8 @@ final class SeqSearch {
   /**
    * An offset at or below the lane's last record before {@code wanted}.
    *
-   * @param probe gives the last seq in the lane's first record from an offset on
+   * @param probe gives the last seq in the lane's first record from an offset on. The search ends
+   *     at a probe that is below {@code wanted} and not {@link #isFar}.
    */
   static long offsetBefore(long wanted, long endOffset, LongUnaryOperator probe) {
     long low = 0;
@@ -33,7 +37,7 @@ final class SeqSearch {
           highSeq != NONE
               ? (double) (high - low) / (highSeq - lowSeq)
               : lowSeq > 0 ? (double) low / lowSeq : 1;
-      double guess = low + (wanted - NEAR_SEQS / 2 - lowSeq) * offsetsPerSeq;
+      double guess = low + (wanted - MARGIN_SEQS - lowSeq) * offsetsPerSeq;
       boolean halves = guess >= high || (step > GUESSES_IN_A_ROW && step % 2 == 0);
       long offset = halves ? (low + high) / 2 : Math.max(low + 1, (long) guess);
       long seq = probe.applyAsLong(offset);

@@ -46,7 +46,7 @@ class SeqSearchTest {
                 return seqAt.applyAsLong(offset);
               });
       assertThat(seqAt.applyAsLong(found)).isLessThan(wanted);
-      assertThat(found).isGreaterThan(place - 1000);
+      assertThat(found).isGreaterThan(place - 5000);
       most = Math.max(most, probes[0]);
     }
     return most;

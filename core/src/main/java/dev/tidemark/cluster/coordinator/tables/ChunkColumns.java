@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Chooses the columns whose values bound a table's chunks. */
-final class ChunkColumns {
+public final class ChunkColumns {
   private ChunkColumns() {}
 
   /**
@@ -18,7 +18,7 @@ final class ChunkColumns {
    *
    * @throws TableException if the configured column is not captured
    */
-  static List<Integer> choose(Shape shape, Optional<String> configured) {
+  public static List<Integer> choose(Shape shape, Optional<String> configured) {
     List<List<Integer>> indexes = new ArrayList<>(shape.indexes());
     // The source lists only the indexes that can serve a range of values, and the primary key's may
     // not be one. So the key is preferred only if it is in that list.
