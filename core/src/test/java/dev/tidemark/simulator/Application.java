@@ -55,6 +55,31 @@ final class Application {
     }
   }
 
+  /** Inserts a row, and returns what deletes it again. Each is skipped while the table is busy. */
+  Runnable insertForAWhile(Relation relation) {
+    long id = database.newId();
+    putAtOnce(relation, id, randomRow(relation, id));
+    return () -> putAtOnce(relation, id, null);
+  }
+
+  private void putAtOnce(Relation relation, long id, Slice after) {
+    Slice before = relation.visible.get(id);
+    if (world.now() >= database.downUntil
+        && database.relations.contains(relation)
+        && relation.writers == 0
+        && relation.published
+        && (before != null || after != null)) {
+      relation.everWritten = true;
+      relation.logged.compute(id, (_, _) -> after);
+      relation.visible.compute(id, (_, _) -> after);
+      long address = database.pages.noteChange(relation, id, before, after);
+      commitWrites(
+          relation,
+          List.of(Columns.of(relation).change(before, after, address)),
+          Database.Half.of(before, after));
+    }
+  }
+
   /** Does nothing if the name is taken. */
   void create(TableName name) {
     if (database.find(name).isPresent()) {

@@ -79,8 +79,8 @@ final class Database {
   final World.Bell changed;
   final StoredPages pages = new StoredPages();
 
-  /** Runs at each mark of a scan that only compares. */
-  Runnable onCompared = () -> {};
+  /** Is told of each mark of a scan that only compares. */
+  Consumer<StoredScan> onCompared = _ -> {};
 
   final LaneFunctions laneFunctions = new LaneFunctions();
   final List<Relation> relations = new ArrayList<>();
@@ -370,7 +370,7 @@ final class Database {
   void noteStored(StoredScan scan) {
     boolean shared = scan.file() == 0;
     if (scan.compares()) {
-      onCompared.run();
+      onCompared.accept(scan);
     }
     if (!shared && world.chance(0.02)) {
       relations.forEach(this::rewrite);

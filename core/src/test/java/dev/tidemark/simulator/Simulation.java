@@ -173,7 +173,7 @@ public final class Simulation {
       faults.loseLog();
       awaitLive();
     }
-    if (world.chance(setup.hasLargeTables() ? 0.6 : 0.1)) {
+    if (world.chance(setup.hasLargeTables() ? 0.8 : 0.1)) {
       loseQuietLog(faults);
     }
     try {
@@ -188,14 +188,22 @@ public final class Simulation {
   private void loseQuietLog(Faults faults) {
     application.rests = true;
     world.runUntil(() -> false, 1000);
-    double writeRate = world.pick(List.of(0.0, 0.1, 0.3));
+    double writeRate = world.pick(List.of(0.0, 0.3, 0.7));
+    // A write that undoes one of the gap gives the table its digest again.
+    List<Runnable> deletes =
+        world.chance(0.4)
+            ? database.relations.stream().map(application::insertForAWhile).toList()
+            : List.of();
     database.onCompared =
-        () -> {
-          if (world.chance(writeRate)) {
-            application.writeOnce(0);
+        scan -> {
+          deletes.forEach(delete -> world.after(0, delete));
+          // The first piece is read last. A write after that is in no digest.
+          boolean isLate = scan.pieces().stream().anyMatch(piece -> piece.number() == 0);
+          if (world.chance(isLate ? writeRate : writeRate / 50)) {
+            database.relations.forEach(_ -> application.writeOnce(0));
           }
         };
-    for (int count = world.random.nextInt(3); count > 0; count--) {
+    for (int count = world.pick(List.of(0, 0, 2)); count > 0; count--) {
       world.after(world.random.nextInt(1000), () -> application.writeOnce(0));
     }
     faults.loseLog();
