@@ -42,17 +42,18 @@ final class InFlightLimit {
   /** An outage makes a whole round wait, and two rounds must undo what that takes. */
   private static final double SMALLEST_FACTOR = 0.25;
 
-  /** The part of the allowed lag that must be unused for the allowance to grow at full speed. */
-  private static final double NEAR_THE_AIM = 0.5;
+  /** The allowance grows at full speed while this part of the allowed lag is unused. */
+  private static final double TAPER = 0.5;
+
+  /** How far a round's wait passes the aim if Kafka turns out to have been full before it. */
+  private static final double MOST_OVERSHOOT = 4.0 / 3;
 
   /** So the copy ends however slow Kafka is. */
   private static final double LEAST_BUSY_SHARE = 1.0 / 8;
 
   private static final long LONGEST_REST_MILLIS = 16_000;
 
-  /** How much of the time that passes is taken off the worst recent wait. */
-  private static final double FORGETTING = 0.25;
-
+  private static final int AVERAGED = 8;
   private static final long HISTORY_MILLIS = 60_000;
 
   private final int addedLagMillis;
@@ -66,7 +67,10 @@ final class InFlightLimit {
   private double chunks;
   private int ceiling;
   private long nowMillis;
-  private double worstMillis;
+
+  /** The usual wait of late. An outage counts only in part, so that it is soon forgotten. */
+  private double roundMillis;
+
   private long commitMillis;
   private double share = 1;
   private long restMillis;
@@ -81,7 +85,6 @@ final class InFlightLimit {
 
   /** Call before the waits of a pass are told. */
   void setTime(long millis) {
-    worstMillis = Math.max(0, worstMillis - FORGETTING * (millis - nowMillis));
     nowMillis = millis;
   }
 
@@ -139,16 +142,21 @@ final class InFlightLimit {
 
   private void steer(double waitedMillis, long readMillis) {
     double among = usedAt(readMillis);
-    way.add(waitedMillis, among, chunks <= fewest);
+    way.add(waitedMillis, among, among < fewest + 1);
     double longestWayMillis = HIGHEST_AIM_MILLIS - Math.min(addedLagMillis, COUNTED_LAG_MILLIS);
     double aimMillis =
         Math.min(way.millis(commitMillis), longestWayMillis) + share * addedLagMillis;
-    worstMillis = Math.max(worstMillis, Math.min(waitedMillis, aimMillis));
+    roundMillis =
+        Math.min(
+            roundMillis + (waitedMillis - roundMillis) / Math.min(way.waits(), AVERAGED),
+            MOST_OVERSHOOT * aimMillis);
     if (waitedMillis <= aimMillis) {
       grow(waitedMillis, aimMillis, among);
     } else if (way.waits() > fewest) {
       // The first round may have waited for a takeover's backlog.
-      shrink(aimMillis / waitedMillis, among);
+      // Later chunks may have lengthened its commit, so they count in part.
+      double most = used.tailMap(readMillis).values().stream().reduce(among, Math::max);
+      shrink(aimMillis / waitedMillis, (among + most) / 2);
     }
     chunks = Math.clamp(chunks, LEAST_BUSY_SHARE * fewest, ceiling);
     double restingRounds = Math.max(0, fewest / chunks - 1);
@@ -158,11 +166,12 @@ final class InFlightLimit {
 
   private void grow(double waitedMillis, double aimMillis, double among) {
     // One short wait may have met a lull.
-    double ratio = aimMillis / Math.clamp(worstMillis, 1, (aimMillis + waitedMillis) / 2);
+    double usualMillis = Math.clamp(roundMillis, Math.max(1, waitedMillis), aimMillis);
+    double ratio = aimMillis / usualMillis;
     // On a long way that ratio is small, though the chunks may cause none of the wait.
-    double room = (aimMillis - worstMillis) / (share * addedLagMillis);
-    double factor = Math.min(Math.max(ratio, 1 + room), LARGEST_FACTOR);
-    if (room < NEAR_THE_AIM || chunks < fewest) {
+    double room = (aimMillis - usualMillis) / (TAPER * share * addedLagMillis);
+    double factor = Math.min(Math.clamp(1 + room, ratio, MOST_OVERSHOOT * ratio), LARGEST_FACTOR);
+    if (room < 1 || chunks < fewest) {
       // Shards that all take the same room at once overshoot it together.
       factor = Math.sqrt(factor);
     }

@@ -102,6 +102,12 @@ final class IssuedTask {
     return is(Phase.FINISHED) ? pos < status.pos() : !raced;
   }
 
+  /** Whether it is a survey or a read that has finished with fewer bytes than this. */
+  boolean endedBelow(long bytes) {
+    return is(Phase.FINISHED)
+        && (is(TaskStatus.Kind.SURVEY) || (is(TaskStatus.Kind.READ) && status.bytes() < bytes));
+  }
+
   /** Takes the mergers' position, and returns whether it has just now passed the task's marks. */
   boolean passedBy(long pos, long nowMillis) {
     boolean passed = mergedMillis == NEVER && is(Phase.FINISHED) && pos >= status.pos();

@@ -57,6 +57,16 @@ final class IssuedTasks {
     return count;
   }
 
+  /**
+   * As {@link #inFlight}, but without the tasks that have finished with fewer bytes than this. A
+   * table begins with a survey and a read that is usually empty, which would fill its first round.
+   */
+  int chunksInFlight(long pos, long leastBytes) {
+    return inFlight(pos)
+        - (int)
+            all().filter(issued -> issued.inFlight(pos) && issued.endedBelow(leastBytes)).count();
+  }
+
   boolean backingOff() {
     return backOffMillis > 0 && dispatcher.nowMillis() - failedMillis < backOffMillis;
   }

@@ -29,6 +29,9 @@ final class TablePlan {
   /** A tiny table is at most this part of a chunk. */
   private static final int TINY_PER_CHUNK = 4;
 
+  /** A read of less than this part of a chunk makes nothing wait. */
+  private static final int SCRAPS_PER_CHUNK = 64;
+
   /** A batch that fails does not say which of its tables was to blame. */
   private static final int BATCH_ATTEMPTS = 2;
 
@@ -138,7 +141,13 @@ final class TablePlan {
     closeOrphans(windows);
     undone.ask(table, issuedTasks);
     unmerged = issuedTasks.inFlight(pos);
-    unstored = issuedTasks.inFlight(mergedPos);
+    unstored = chunksInFlight();
+  }
+
+  private int chunksInFlight() {
+    // A repair's read may stage far more than it took from the source.
+    return issuedTasks.chunksInFlight(
+        mergedPos, table.repair() ? 0 : chunkBytes / SCRAPS_PER_CHUNK);
   }
 
   /** How many tasks weighed on this shard at the last review. */
@@ -228,8 +237,7 @@ final class TablePlan {
     if (!table.readable() || dispatcher.nowMillis() < readyMillis) {
       return 0;
     }
-    int allowed =
-        issuedTasks.backingOff() ? 0 : Math.min(room, limit - issuedTasks.inFlight(mergedPos));
+    int allowed = issuedTasks.backingOff() ? 0 : Math.min(room, limit - chunksInFlight());
     if (table.uncovered().isEmpty()) {
       return 0;
     }

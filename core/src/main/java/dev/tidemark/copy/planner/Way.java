@@ -17,6 +17,12 @@ final class Way {
   /** Waits vary, so a smaller cut than to this part would not show what it has relieved. */
   private static final double TELLING_CUT = 0.7;
 
+  /** A cut that leaves less of the wait than this has helped. */
+  private static final double UNRELIEVED = 0.9;
+
+  /** While the waits still rise by so much, the cut is measured from a later point. */
+  private static final double TELLING_RISE = 1.05;
+
   private long waits;
   private double recentMillis;
   private double recentChunks;
@@ -27,22 +33,22 @@ final class Way {
   /**
    * A chunk has waited this long, as one of so many.
    *
-   * @param isFewest whether the shard sends too few to make a queue of its own
+   * @param isFewest whether it was one of too few to make a queue of its own
    */
   void add(double waitedMillis, double among, boolean isFewest) {
     waits++;
     recentMillis += (waitedMillis - recentMillis) / Math.min(waits, AVERAGED);
     recentChunks += (among - recentChunks) / Math.min(waits, AVERAGED);
-    unqueuedMillis = isFewest ? recentMillis : Math.min(recentMillis, unqueuedMillis);
+    unqueuedMillis = Math.min(recentMillis, isFewest ? waitedMillis : unqueuedMillis);
     boolean isCut = recentChunks <= TELLING_CUT * peakChunks;
-    if (isCut) {
+    if (isCut && recentMillis >= UNRELIEVED * peakMillis) {
       // Where the line through the waits before and after the cut meets no chunks.
       double millisPerChunk = Math.max(0, peakMillis - recentMillis) / (peakChunks - recentChunks);
       unqueuedMillis = Math.max(unqueuedMillis, recentMillis - millisPerChunk * recentChunks);
     }
-    if (isCut || recentChunks >= peakChunks || recentMillis > peakMillis) {
+    if (isCut || recentChunks >= peakChunks || recentMillis > TELLING_RISE * peakMillis) {
       peakMillis = recentMillis;
-      peakChunks = isCut ? recentChunks : Math.max(peakChunks, recentChunks);
+      peakChunks = recentChunks;
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.copy.planner.SharedKafka.Stretch;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class InFlightLimitTest {
@@ -60,8 +61,22 @@ class InFlightLimitTest {
   void aWayOfTwoSecondsIsFilledByDoubling() {
     SharedKafka kafka = new SharedKafka(UNLIMITED, 2_000);
     InFlightLimit pace = kafka.add(limit(DEFAULT_LAG_MILLIS));
-    kafka.run(15);
+    kafka.run(17);
     assertThat(pace.chunks(MOST)).isEqualTo(MOST);
+  }
+
+  @Test
+  void waitsThatScatterAroundALongWayDoNotStallTheGrowth() {
+    InFlightLimit pace = limit(DEFAULT_LAG_MILLIS);
+    pace.setCommitMillis(500);
+    Random random = new Random(1);
+    for (int round = 1; round <= 12; round++) {
+      pace.setTime(3_000L * round);
+      for (int left = pace.chunks(MOST); left > 0; left--) {
+        pace.merged(random.nextInt(1_800, 3_600));
+      }
+    }
+    assertThat(pace.chunks(MOST)).isGreaterThan(MOST / 2);
   }
 
   @Test
@@ -219,7 +234,9 @@ class InFlightLimitTest {
       assertThat(pace.takeRestMillis()).isBetween(1L, 1_000L);
       assertThat(pace.chunks(MOST)).isOne();
     }
-    pace.merged(100);
+    for (int chunk = 0; chunk < 5; chunk++) {
+      pace.merged(100);
+    }
     assertThat(pace.takeRestMillis()).isZero();
   }
 
