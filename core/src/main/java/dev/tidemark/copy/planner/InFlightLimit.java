@@ -48,8 +48,8 @@ final class InFlightLimit {
   /** How far a round's wait passes the aim if Kafka turns out to have been full before it. */
   private static final double MOST_OVERSHOOT = 4.0 / 3;
 
-  /** So the copy ends however slow Kafka is. */
-  private static final double LEAST_BUSY_SHARE = 1.0 / 8;
+  /** Rests take a round's bytes no lower than this, so the copy ends however slow Kafka is. */
+  private static final double LEAST_RESTED_BYTES = 512 << 10;
 
   private static final long LONGEST_REST_MILLIS = 16_000;
 
@@ -58,6 +58,7 @@ final class InFlightLimit {
 
   private final int addedLagMillis;
   private final int fewestOfOneShard;
+  private final double leastBusyShare;
 
   /** How much of the allowance has been in use, from each time on. */
   private final NavigableMap<Long, Double> used = new TreeMap<>();
@@ -78,6 +79,9 @@ final class InFlightLimit {
   InFlightLimit(int addedLagMillis, long chunkBytes) {
     this.addedLagMillis = addedLagMillis;
     fewestOfOneShard = Math.clamp(LEAST_BYTES / chunkBytes, 1, MOST_OF_FEWEST);
+    leastBusyShare =
+        Math.min(
+            1, LEAST_RESTED_BYTES / (double) Math.min(fewestOfOneShard * chunkBytes, LEAST_BYTES));
     fewest = fewestOfOneShard;
     chunks = fewest;
     ceiling = fewest;
@@ -158,7 +162,7 @@ final class InFlightLimit {
       double most = used.tailMap(readMillis).values().stream().reduce(among, Math::max);
       shrink(aimMillis / waitedMillis, (among + most) / 2);
     }
-    chunks = Math.clamp(chunks, LEAST_BUSY_SHARE * fewest, ceiling);
+    chunks = Math.clamp(chunks, leastBusyShare * fewest, ceiling);
     double restingRounds = Math.max(0, fewest / chunks - 1);
     restMillis =
         (long) Math.min(restingRounds * Math.min(waitedMillis, aimMillis), LONGEST_REST_MILLIS);

@@ -234,7 +234,7 @@ class InFlightLimitTest {
       assertThat(pace.takeRestMillis()).isBetween(1L, 1_000L);
       assertThat(pace.chunks(MOST)).isOne();
     }
-    for (int chunk = 0; chunk < 5; chunk++) {
+    for (int chunk = 0; chunk < 7; chunk++) {
       pace.merged(100);
     }
     assertThat(pace.takeRestMillis()).isZero();
@@ -288,6 +288,15 @@ class InFlightLimitTest {
     InFlightLimit pace = kafka.add(new InFlightLimit(DEFAULT_LAG_MILLIS, CHUNK_BYTES / 8));
     kafka.run(300);
     assertThat(pace.chunks(MOST)).isEqualTo(8);
+  }
+
+  @Test
+  void tinyChunksNeverRestAsTheyCannotBeWhatKafkaWaitsFor() {
+    InFlightLimit pace = new InFlightLimit(DEFAULT_LAG_MILLIS, 10 << 10);
+    for (int chunk = 0; chunk < 100; chunk++) {
+      pace.merged(6_000);
+      assertThat(pace.takeRestMillis()).isZero();
+    }
   }
 
   private static SharedKafka manyShards() {
