@@ -9,3 +9,73 @@ One machine cannot show what replication over a network allows, so these need ma
 3. **Does the copy return to its rate within 10 s** when a node and a broker are killed at its peak, and is the output exact?
 
 The customer's 30 TB do not fit: each machine has 24 GB of disk free. The largest size that does is 400 GB, on 48 brokers.
+
+## Method
+
+The machines were virtual, with AMD EPYC cores: 48 brokers and 32 nodes of 4 cores, and the store with seven replicas of 8. Five generated giants of 80 GB each stood beside the 4,003 usual tables, which took 60,000 writes/s.
+So **no source disk was read**. A row counts as 200 bytes, and went out as `json`, into a topic for each table. The brokers had `num.replica.fetchers=4` and the system's socket buffers.
+The machines are joined by tunnels that use their cores, and their hosts are shared: CPU that a host takes is called *stolen* below. Speeds vary up to twofold between machines and runs, and each figure is one run.
+
+- Time runs from the first node's launch until `progress` says that every table is live.
+- Each machine's counters in `/proc` were read every two seconds. "Computing" is the program's own CPU time, and "network" all other busy time, which is the tunnel and the kernel's interrupts.
+- An agent in each node sampled all stacks four times a second, and timed a few methods.
+- Lag is the age of the oldest shard's last report, as a `read_committed` consumer sees it, at its highest in each second.
+- The output was checked with `audit`'s sums, against the generator and the whole log. One process followed the log, and the others each summed a share of the output.
+
+### The limit
+
+With every machine sending to six others at once, plain TCP moved a median of 300 MB/s into and out of each, for 2.1 cores. That is 3.5 ns of CPU at each end of each byte. A disk wrote 330 MB/s.
+A row is about 110 bytes in the output and 60 as a staged chunk, and each is stored three times.
+
+| for 2 billion rows | work | capacity | least time |
+|---|---|---|---|
+| The brokers' links | 1,020 GB received | 14.4 GB/s | 71 s |
+| Their disks | 1,020 GB | 15.8 GB/s | 64 s |
+| Their cores: 1,820 GB in and out at 3.5 ns, and 1.5 µs a row in Kafka | 9,400 s | 192 cores | 49 s |
+| The nodes' cores: 860 GB in and out at 3.5 ns, and 1.6 µs a row to read and encode | 6,200 s | 128 cores | 48 s |
+
+The µs are those of the bare program of `bench roofline`. **So the limit is about 70 s, or 5.7 GB/s,** with every core of every machine, and no writes to follow.
+All of a table's partitions get equal shares, so the slowest broker sets the limit that counts. The slowest moved 112 MB/s, which makes it **190 s**.
+
+## Before: 620227fa
+
+It had `max_connections = 134`, as the default of 16 allowed only 16 shards. It chose 64 shards, and 26 partitions for each giant.
+
+| | |
+|---|---|
+| **Time** | **1,021 s, or 392 MB/s.** That is 14 times the limit, and 5.4 times that of the slowest broker. Exact, over 2.03 billion rows. |
+| Start: first rows | 96 s |
+| Small tables live, by shard: half, 90%, last | 106, 108 and 112 s |
+| Giants live, by shard: half, 90%, last | 880, 1,020 and 1,021 s. The giants ended at 807, 845, 880, 1,020 and 1,021 s, so the tail is in the second half and not in the last tenth. |
+| A commit: typical, slowest 1% | 335 and 1,400 ms |
+| Staging a chunk | 250 and 1,860 ms |
+| Reading it | 140 and 1,050 ms |
+| Lag | 2.7 and 18 s. It was over 5 s in 12% of the seconds. |
+| Brokers, from 290 to 1,005 s | 19% computing, 13% network, under 1% waiting for the disk, 12% stolen, **56% idle** |
+| Nodes | 14% computing, 7% network, no disk, 9% stolen, **69% idle** |
+| What readers waited for | Work, 92% of the time |
+| Mergers | The journal 91%, and staged chunks 5% |
+| Senders | Their records' replicas 41%, the last commit's markers 31%, the transaction's coordinator 8%. They were idle for 3%. |
+| Why the last were last | Waiting for others. Two giants had shards whose commits were slow, so their planners allowed the fewest chunks. |
+
+The machines mostly waited, so it is their coordination that had to change. Four things made up the time.
+
+1. **The start took half of the whole budget.** To confirm a partition's leader, a node asked every broker that holds any partition of its topic, one after another.
+2. **So did a takeover, which took 10 s,** three quarters of them in those questions. Every giant stood still meanwhile.
+3. **14 of the 32 nodes were taken for dead,** once each. All 14 had had their heap's first large full collection, and none of the 8 that had not. Three such collections that were logged took 510 to 580 ms, against a time-out of 800.
+4. **One slow broker all but stopped the copy.** For 200 s a broker and a node had 65% of their CPU stolen. The copy fell to 180 MB/s, with readers parked 97% of the time and lag at only 2.3 s.
+
+During the run I forced two full collections on one node and attached the timing agent to all, neither of which caused a takeover.
+The writers held their rate for most of the run, but their p99 reached 9 s by its end. The store's primary served no reads, and why was not traced.
+
+## The collector
+
+In the two next runs every other node had G1, and the rest the parallel collector with fixed sizes. The figures are of the 32 nodes of the second, over six minutes.
+
+| | all pauses of the median node | longest pause of each node | CPU, median |
+|---|---|---|---|
+| Parallel, `NewRatio=7`, `-UseAdaptiveSizePolicy` | 10.4 s | 215 to 743 ms | 1.10 cores |
+| **G1 (chosen)** | 2.9 s | 69 to 236 ms | 1.09 cores |
+
+My first guess was that the full collection was long by itself. A forced one took 200 ms. A natural one also shrinks the heap from 3.9 GB to 1.1, and most of its time is the kernel's, in giving those pages back.
+`MaxHeapFreeRatio=100` did not stop that. Fixed sizes did, and left the pauses above. `up` keeps the parallel collector, with a heap that cannot shrink.
