@@ -77,7 +77,7 @@ class ResourcesIT {
         withRows(
             small().set("output.format", format), "SELECT 0 AS id, NULL::" + type + " AS note")) {
       // The launcher's collector, which has less room for large arrays than the rig's.
-      String options = "-XX:+UseParallelGC -XX:NewRatio=7";
+      String options = "-XX:+UseG1GC";
       rig.nodes().getFirst().setEnvironment(Map.of("JAVA_TOOL_OPTIONS", options));
       rig.startNodes();
       rig.assertExact();
