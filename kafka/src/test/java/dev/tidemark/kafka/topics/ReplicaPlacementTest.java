@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ class ReplicaPlacementTest {
       add((long) (2e9 / Math.pow(rank, 1.2)), rank == 3 ? 2 : 1);
     }
     add(1000, 1);
-    List<NewTopic> chosen = ReplicaPlacement.choose(topics, bytes, brokers(4, 7, 0));
+    List<NewTopic> chosen = choose(brokers(4, 7, 0));
 
     assertThat(chosen).hasSize(40).allMatch(topic -> topic.configs().equals(SETTINGS));
     long[] led = new long[7];
@@ -44,7 +45,7 @@ class ReplicaPlacementTest {
     for (int table = 0; table < 6; table++) {
       add(1L << 30, 1);
     }
-    assertThat(ReplicaPlacement.choose(topics, bytes, brokers(1, 4, 0)))
+    assertThat(choose(brokers(1, 4, 0)))
         .map(topic -> topic.replicasAssignments().get(0).getFirst())
         .containsExactly(1, 2, 3, 1, 2, 3);
   }
@@ -56,7 +57,7 @@ class ReplicaPlacementTest {
     }
     for (int racks : List.of(0, 3)) {
       List<List<Integer>> partitions =
-          ReplicaPlacement.choose(topics, bytes, brokers(0, 24, racks)).stream()
+          choose(brokers(0, 24, racks)).stream()
               .flatMap(topic -> topic.replicasAssignments().values().stream())
               .toList();
 
@@ -72,14 +73,31 @@ class ReplicaPlacementTest {
     }
   }
 
+  /** Kafka deals 65 partitions out to 48 brokers so that some get twice as many as others. */
+  @Test
+  void brokersThatCarryMoreStagedChunksGetFewerOfTheTablesPartitions() {
+    for (int table = 0; table < 5; table++) {
+      add(26_000_000_000L, 26);
+    }
+    List<ReplicaPlacement.Staging> staging = new ArrayList<>();
+    double[] gigabytes = new double[48];
+    for (int shard = 0; shard < 65; shard++) {
+      List<Integer> ids = List.of(shard % 48, (shard + 1) % 48, (shard + 2) % 48);
+      staging.add(new ReplicaPlacement.Staging(ids, 2_000_000_000L));
+      ids.forEach(id -> gigabytes[id] += 2 * 0.55);
+    }
+    ReplicaPlacement.choose(topics, bytes, brokers(0, 48, 0), staging).stream()
+        .flatMap(topic -> topic.replicasAssignments().values().stream())
+        .forEach(ids -> ids.forEach(id -> gigabytes[id]++));
+
+    var loads = Arrays.stream(gigabytes).summaryStatistics();
+    assertThat(loads.getMax() / loads.getAverage()).isLessThan(1.1);
+  }
+
   @Test
   void replicasAreInDifferentRacksEvenIfTheRacksDifferInSize() {
     add(1L << 36, 30);
-    for (List<Integer> ids :
-        ReplicaPlacement.choose(topics, bytes, brokers(0, 7, 3))
-            .getFirst()
-            .replicasAssignments()
-            .values()) {
+    for (List<Integer> ids : choose(brokers(0, 7, 3)).getFirst().replicasAssignments().values()) {
       assertThat(ids).map(id -> id % 3).containsExactlyInAnyOrder(0, 1, 2);
     }
   }
@@ -91,7 +109,7 @@ class ReplicaPlacementTest {
     add(1L << 30, 1);
     for (int racks = 1; racks <= 4; racks++) {
       List<Node> brokers = brokers(0, 4, racks);
-      List<NewTopic> chosen = ReplicaPlacement.choose(topics, bytes, brokers);
+      List<NewTopic> chosen = choose(brokers);
 
       assertThat(chosen).hasSize(2);
       for (NewTopic topic : chosen) {
@@ -106,15 +124,19 @@ class ReplicaPlacementTest {
   @Test
   void kafkaChoosesForOnePartitionOrTooFewBrokers() {
     add(1L << 30, 1);
-    assertThat(ReplicaPlacement.choose(topics, bytes, brokers(1, 5, 0))).isEmpty();
+    assertThat(choose(brokers(1, 5, 0))).isEmpty();
     add(1L << 30, 1);
-    assertThat(ReplicaPlacement.choose(topics, bytes, brokers(1, 3, 0))).isEmpty();
+    assertThat(choose(brokers(1, 3, 0))).isEmpty();
   }
 
   private static List<Node> brokers(int from, int to, int racks) {
     return IntStream.range(from, to)
         .mapToObj(id -> new Node(id, "b" + id, 9092, racks == 0 ? null : "r" + id % racks))
         .toList();
+  }
+
+  private List<NewTopic> choose(List<Node> brokers) {
+    return ReplicaPlacement.choose(topics, bytes, brokers, List.of());
   }
 
   private void add(long size, int partitions) {
