@@ -87,8 +87,8 @@ Both of those tests now pass, the first as `anUndecodableCommitCostsNoLaterCommi
 
 | case | argument | test |
 |---|---|---|
-| The lost transaction made, renamed, reshaped or granted the table. | An event needs its table's key, column ids and grants as they stood. Only the lost message had them, as the server's own description has none. Take two histories in which that transaction gives a new table different keys, and a later one drops the table: the readable log and the catalog are alike. Where no later DDL follows, the present catalog would serve. To know that takes a second reading of the whole backlog, and each relay could find another answer. **That was not built, and is not shown impossible.** | `LaterCommitsIT.tablesThatAnUndecodableTransactionRenamesOrReshapesHaveAGapAndEndExact` |
-| The role has lost a right since the slot's `restart_lsn`. | This is the accepted case of a pipeline that excludes something. The lost transaction may hold the `REVOKE`, and a later `GRANT` wipes its trace from the catalog. | `UndecodableLogIT.noLaterCommitPassesIfAnUndecodableOneMayHaveTakenARight` |
+| The lost transaction made, renamed, reshaped or granted the table. | An event needs its table's key, column ids and grants as they stood. Only the lost message had them, as the server's own description has none. Take two histories in which that transaction gives a new table different keys, and a later one drops the table: the readable log and the catalog are alike. Where no later DDL follows, the present catalog would serve. To know that takes a second reading of the whole backlog, and each relay could find another answer. **That was not built, and is not shown impossible.** | Since replaced. |
+| The role has lost a right since the slot's `restart_lsn`. | This is the accepted case of a pipeline that excludes something. The lost transaction may hold the `REVOKE`, and a later `GRANT` wipes its trace from the catalog. | Since replaced. |
 | A sound commit lies between two failing ones, on 15 or later, and nobody has `pg_read_all_stats`. | A stream does not say which commit failed, so two look alike. A copy of the slot now tells them apart, so this is left only where no slot is free. [To do without one](bugs/undecodable-commit-took-later-ones.md) was not built, and is not shown impossible. | `LaterCommitsIT.whatASearchMissesBetweenUndecodableTransactionsLiesInTheGap` |
 | It follows over 32 failures in a row, and precedes another. | Each failure costs three streams, which read the log from `restart_lsn`. After a move to another tablespace every unread commit fails, so one by one all output would stand still for a time that grows with the square of the backlog. This is ruled out by its harm, and not by logic. | The same test, which has such a run. |
 | A `GRANT` is prepared before its table closes, or before that moves into the granted schema. | No trigger runs at that commit. DDL and restarts [no longer matter](bugs/gap-outlasted-a-grant.md#a-prepared-grant), but the message cannot name such a table, or lacks what came while it was open. **That was not built, and is not shown impossible.** | None. `RegrantsIT` has the cases that were fixed. |
@@ -112,6 +112,8 @@ It accepted a case if no fix can close all of it, though one might narrow it. It
 | A prepared `GRANT` that DDL or a relay's restart overtakes | **Rejected** | The message could name just the rights that it gives, by column id. The relay would apply those to the gate as it stands at the commit, with no description that can be outdated. |
 | A right returns with a membership | Accepted | As before, and it now has its test. |
 | The application copies excluded values into an included table | Accepted | It can read them and insert them, which the log shows as any other insert. That is no gap, so nothing can be announced. |
+
+[Copies of the messages](message-copies.md) have since closed the two cases of lost DDL, but for a transaction that turns read-only. Without `pg_read_all_stats` and a free slot, the relay now [stops rather than search](bugs/undecodable-commit-took-later-ones.md).
 
 Two corners of [a short membership](bugs/short-membership-went-unseen.md) had no argument and no entry. They have since been fixed.
 

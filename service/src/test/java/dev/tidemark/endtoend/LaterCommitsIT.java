@@ -83,23 +83,25 @@ class LaterCommitsIT {
     assertThat(rig.run("verify").succeeded().out()).startsWith("Exact: 3 tables");
   }
 
-  /** Only a node can describe those tables again. */
   @Test
-  void tablesThatAnUndecodableTransactionRenamesOrReshapesHaveAGapAndEndExact() {
+  void tablesThatAnUndecodableTransactionMakesRenamesOrReshapesKeepTheirLaterEvents() {
+    long beforeLoss = position();
     commitUndecodably(
-        "ALTER TABLE t ADD m int; ALTER TABLE u RENAME TO v; CREATE TABLE u (LIKE v)");
-    long beforeInserts = position();
+        """
+        ALTER TABLE t ADD m int; ALTER TABLE u RENAME TO v; CREATE TABLE u (LIKE v);
+        INSERT INTO u VALUES (0, 'lost'); INSERT INTO v VALUES (-1, 'lost')
+        """);
+    long afterLoss = position();
     server.execute(
-        "INSERT INTO t VALUES (1, 'wider'); INSERT INTO v VALUES (1, 'renamed'); INSERT INTO u VALUES (1, 'new')");
-    long afterInserts = position();
+        "INSERT INTO t VALUES (1, 't'); INSERT INTO v VALUES (1, 'v'); INSERT INTO u VALUES (1, 'u')");
 
     startAndAwaitExact("t");
 
     for (String table : List.of("t", "u", "v")) {
       awaitExact(table);
-      assertThat(events(table)).isEmpty();
+      assertThat(events(table)).containsExactly(table);
       assertThat(lane(table).gap().stretches())
-          .anyMatch(gap -> gap.from() <= beforeInserts && gap.to() >= afterInserts);
+          .anyMatch(gap -> gap.from() <= beforeLoss && gap.to() >= afterLoss);
     }
   }
 

@@ -12,11 +12,14 @@ import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.RoleLimit;
 import dev.tidemark.source.postgres.setup.SingleUpkeep;
 import dev.tidemark.source.postgres.standby.StandbyReads;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Watches the server, and ends Tidemark's own backends, over one session's connection. */
 final class PostgresProtection implements Protection {
+  private static final Duration BETWEEN_TRIMS = Duration.ofMinutes(1);
+
   private final Database database;
   private final Names names;
   private final Watchdog watchdog;
@@ -26,6 +29,7 @@ final class PostgresProtection implements Protection {
   private final Backends backends;
   private final RoleLimit roleLimit;
   private final SingleUpkeep singles;
+  private long nextTrimNanos = System.nanoTime();
 
   PostgresProtection(
       Database database,
@@ -118,6 +122,10 @@ final class PostgresProtection implements Protection {
   @Override
   public void tidy(long nowNanos) {
     singles.step(nowNanos);
+    if (nowNanos - nextTrimNanos >= 0) {
+      nextTrimNanos = nowNanos + BETWEEN_TRIMS.toNanos();
+      database.execute(names.sql("SELECT @name@.trim_copies()"));
+    }
   }
 
   @Override

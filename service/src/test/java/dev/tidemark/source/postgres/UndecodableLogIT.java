@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
@@ -27,11 +29,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logs that the server decodes wrongly or not at all, and marks that the tail cannot verify. */
 class UndecodableLogIT {
@@ -39,10 +44,15 @@ class UndecodableLogIT {
 
   private static final byte[] MARK = {1};
 
+  /** It leaves the names and their order as they were. */
+  private static final String DISGUISE =
+      "ALTER TABLE people DROP note; ALTER TABLE people RENAME secret TO note; ALTER TABLE people ADD secret text";
+
   /** From an insert's type to the text of its only column. */
   private static final int INSERT_HEADER_BYTES = 13;
 
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private final Names names = Names.of(database.name);
   private Shape shape;
 
   @BeforeEach
@@ -67,17 +77,112 @@ class UndecodableLogIT {
   }
 
   @Test
-  void aPipelineThatExcludesTablesReplacesItsSlotAtAnUndecodableCommit() throws IOException {
+  void aPipelineThatExcludesTablesLosesNoLaterCommit() throws IOException {
     database.patterns = new SourceOptions.Patterns(List.of("*"), List.of("hidden.*"));
+    database.execute("INSERT INTO t VALUES (1)");
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)");
+
+    assertThat(story(readAtTheThirdTry(database.source()))).containsExactly("lost", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "PREPARE TRANSACTION 'swap'; COMMIT PREPARED 'swap'"})
+  void anExcludedColumnThatAnUndecodableCommitDisguisesStaysIn(String commit) throws IOException {
+    captureATableWithASecret();
+    database.execute("BEGIN", "INSERT INTO t VALUES (1)", "SAVEPOINT a", DISGUISE);
+    database.execute(commit.split("; ", -1));
+    moveTheDatabase();
+    database.execute("INSERT INTO people VALUES (5, 'private')", "INSERT INTO t VALUES (2)");
+
+    List<LogRecorder.Commit> commits = readAtTheThirdTry(database.source());
+
+    assertThat(story(commits)).startsWith("lost").endsWith("2");
+    assertThat(commits)
+        .flatMap(LogRecorder.Commit::events)
+        .noneMatch(event ->
+            event instanceof LogRecorder.Changed row && row.after().text().contains("private"));
+  }
+
+  @Test
+  void theDdlOfUndecodableCommitsComesInTheOrderOfTheirCommitsAtEveryTail() throws IOException {
+    Client slow = database.client().execute("BEGIN", "INSERT INTO imports VALUES ('lost')");
+    slow.execute("ALTER TABLE imports ADD late int");
+    database.execute("BEGIN", "INSERT INTO t VALUES (1)", "SAVEPOINT a");
+    database.execute("ALTER TABLE t ADD undone int", "ROLLBACK TO a");
+    String columns =
+        IntStream.range(0, 40).mapToObj("ADD c%d int"::formatted).collect(joining(", "));
+    database.execute("ALTER TABLE t " + columns, "COMMIT");
+    slow.execute("COMMIT").close();
+    moveTheDatabase();
+    // As a crash does.
+    database.execute(names.sql("TRUNCATE @name@.tidemark_scratch_receipts"));
+
+    List<LogRecorder.Commit> first = readAtTheThirdTry(database.source());
+
+    assertThat(lastColumns(first)).containsExactly("c39", "late");
+    assertThat(readAtTheThirdTry(database.source()))
+        .startsWith(first.toArray(LogRecorder.Commit[]::new));
+  }
+
+  @Test
+  void theDdlOfCommitsThatASearchPassesOverIsDeliveredToo() throws IOException {
+    String run =
+        "DO $$ BEGIN FOR n IN 1..100 LOOP INSERT INTO t VALUES (1); COMMIT; END LOOP; END $$";
+    database.execute(run, "INSERT INTO t VALUES (1); ALTER TABLE imports ADD m int", run);
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)");
+
+    List<LogRecorder.Commit> commits = readAtTheThirdTry(database.source());
+
+    assertThat(lastColumns(commits)).containsExactly("m");
+    assertThat(story(commits)).containsExactly("lost", "lost", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT lo_unlink(@name@.copies_object(0))",
+        "SELECT lo_truncate(lo_open(@name@.copies_object(0), 393216), 0)"
+      })
+  void aPipelineThatExcludesAColumnReplacesItsSlotIfCopiesOfMessagesAreLost(String loss)
+      throws IOException {
+    captureATableWithASecret();
+    database.execute("INSERT INTO t VALUES (1); " + DISGUISE, names.sql(loss));
 
     assertThatTheSlotIsReplaced();
   }
 
   @Test
-  void aPipelineThatExcludesAColumnReplacesItsSlotAtAnUndecodableCommit() throws IOException {
-    database.exclude("imports", Set.of("line"));
+  void aPipelineThatExcludesTablesReplacesItsSlotIfAnUndecodableMigrationTurnsReadOnly()
+      throws IOException {
+    database.patterns = new SourceOptions.Patterns(List.of("*"), List.of("hidden.*"));
+    database.execute("CREATE TYPE mood AS ENUM ('good')", "ALTER TABLE imports ADD m mood");
+    database.execute("BEGIN", "INSERT INTO t VALUES (1)", "ALTER TYPE mood ADD VALUE 'bad'");
+    database.execute("SET TRANSACTION READ ONLY", "COMMIT");
 
     assertThatTheSlotIsReplaced();
+  }
+
+  @Test
+  void copiesOfMessagesStayUntilTheSlotHasPassedThem() {
+    String bytes =
+        names.sql(
+            "SELECT sum(length(lo_get(@name@.copies_object(n)))) FROM generate_series(0, 1) n");
+    String trim = names.sql("SELECT @name@.trim_copies()");
+    database.execute("ALTER TABLE t ADD m int");
+    String before = database.query(bytes);
+    database.execute(trim, trim, trim, trim);
+    assertThat(database.query(bytes)).isEqualTo(before).isNotEqualTo("0");
+
+    TestDatabase.await(() -> {
+      SERVER.execute("CHECKPOINT");
+      long pos = database.session().mark(List.of());
+      database.events();
+      database.log().tail().confirm(pos);
+      database.execute(trim);
+      return database.query(bytes).equals("0");
+    });
   }
 
   @Test
@@ -138,16 +243,32 @@ class UndecodableLogIT {
   }
 
   @Test
-  void noLaterCommitPassesIfAnUndecodableOneMayHaveTakenARight() throws IOException {
+  void aSecondUndecodableCommitWaitsForStatisticsOrAFreeSlot() throws IOException {
+    Source source = withoutStatistics();
+    List<String> expected = commitBetweenUndecodableOnes(3);
+    Client others = takeAllSlotsBut(0);
+    assertThat(source.admin().check().toString()).contains("no second replication slot");
+
+    assertThatThrownBy(() -> readAtTheThirdTry(source))
+        .hasMessageContaining("grant pg_read_all_stats");
+
+    others.close();
+    database.await("count(*) = 1 FROM pg_replication_slots");
+    assertThat(story(readAtTheThirdTry(database.source()))).isEqualTo(expected);
+  }
+
+  @Test
+  void aRightThatAnUndecodableCommitTakesIsMissingUntilItsGrant() throws IOException {
     Administrator administrator = new Administrator(database);
     database.disconnect();
     administrator.setUp();
     database.execute("INSERT INTO t VALUES (1); REVOKE SELECT ON t FROM " + administrator.role());
     moveTheDatabase();
-    database.execute("INSERT INTO t VALUES (2)", "GRANT SELECT ON t TO " + administrator.role());
+    database.execute("INSERT INTO t VALUES (2)", "INSERT INTO imports VALUES ('other')");
+    database.execute("GRANT SELECT ON t TO " + administrator.role(), "INSERT INTO t VALUES (3)");
 
-    assertThatThrownBy(() -> readAtTheThirdTry(administrator.source()))
-        .hasMessageContaining("the log is passed over");
+    assertThat(story(readAtTheThirdTry(administrator.source())))
+        .containsExactly("lost", "other", "3");
   }
 
   @Test
@@ -164,8 +285,27 @@ class UndecodableLogIT {
         .containsExactly(new Mark.Undecoded.Name(shape.relation(), shape.name()));
   }
 
+  private void captureATableWithASecret() {
+    database.execute("CREATE TABLE people (id int, note text, secret text)");
+    database.exclude("people", Set.of("secret"));
+    database.capture("people");
+    database.route(database.session());
+    database.events();
+  }
+
+  /** The last column of each table that DDL describes. */
+  private static List<String> lastColumns(List<LogRecorder.Commit> commits) {
+    return commits.stream()
+        .flatMap(commit -> commit.events().stream())
+        .flatMap(event ->
+            event instanceof LogRecorder.Altered altered
+                    && altered.now() instanceof Description.Usable(Shape table)
+                ? Stream.of(table.names().getLast())
+                : Stream.empty())
+        .toList();
+  }
+
   private void assertThatTheSlotIsReplaced() throws IOException {
-    database.execute("INSERT INTO t VALUES (1)");
     moveTheDatabase();
     database.execute("INSERT INTO t VALUES (2)");
     long written = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
@@ -207,9 +347,9 @@ class UndecodableLogIT {
     return administrator.source();
   }
 
-  /** Until the test ends. */
-  private void takeAllSlotsBut(int free) {
-    database
+  /** Until the client is closed. */
+  private Client takeAllSlotsBut(int free) {
+    return database
         .client()
         .execute(
             """
@@ -363,7 +503,6 @@ class UndecodableLogIT {
 
   @Test
   void aRunningTailStopsAtTheFirstMarkUnderANewSecret() {
-    Names names = Names.of(database.name);
     database.execute(names.sql("DROP SCHEMA @name@ CASCADE"));
     // Unlike the script, a restore brings the objects back without ending the WAL sender.
     database.execute(

@@ -137,6 +137,28 @@ final class LogDecoder implements AutoCloseable {
     }
   }
 
+  /**
+   * Delivers a transaction that the server cannot decode, with its messages and no rows. Its
+   * commit's end is not known, so its position lies inside that record.
+   */
+  void replay(MessageCopies.Commit commit, LogListener listener) {
+    beginPos = commit.place() + 1;
+    gates.begin(beginPos);
+    txid = commit.copies().getLast().txid();
+    unsent.tell(transaction, true);
+    undecoded.tellOfRows(transaction);
+    for (MessageCopies.Copy message : commit.messages()) {
+      messages.read(message, transaction);
+      undecoded.tellOfRows(transaction);
+    }
+    undecoded.tell(transaction);
+    undecoded.replayed();
+    unsent.committed(beginPos);
+    commitPos = commit.place() + Long.BYTES;
+    commitMicros = commit.copies().getLast().micros();
+    deliver(listener);
+  }
+
   @Override
   public void close() {
     transaction.close();
@@ -167,6 +189,10 @@ final class LogDecoder implements AutoCloseable {
     commitMicros = wire.readLong() + EPOCH_MICROS;
     undecoded.committed();
     unsent.committed(beginPos);
+    deliver(listener);
+  }
+
+  private void deliver(LogListener listener) {
     if (transaction.deliver(listener, commitPos, txid, commitMicros)) {
       deliveredPos = commitPos;
     }

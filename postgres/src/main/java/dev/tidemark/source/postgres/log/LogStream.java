@@ -52,6 +52,16 @@ final class LogStream implements AutoCloseable {
   /** Is given each of {@code pgoutput}'s messages, and may read its body. */
   interface Skimmer {
     boolean hasEnough(int type, Wire body, LogText text);
+
+    default boolean hasEnough(String notice) {
+      return false;
+    }
+  }
+
+  /** The lowest level of the notices that the server is to send. */
+  enum Notices {
+    WARNING,
+    DEBUG2
   }
 
   private final Database database;
@@ -75,6 +85,7 @@ final class LogStream implements AutoCloseable {
       Names names,
       long start,
       String publications,
+      Notices notices,
       Supplier<Database> connect,
       Decoders decoders) {
     this.database = database;
@@ -85,8 +96,8 @@ final class LogStream implements AutoCloseable {
     senderPid = database.number("SELECT pg_backend_pid()");
     database.execute(RAISE_DECODING_MEMORY);
     database.execute(
-        "SET lock_timeout = 0; SET client_min_messages = warning; SET wal_sender_timeout = "
-            + SERVER_PATIENCE.toMillis());
+        "SET lock_timeout = 0; SET client_min_messages = %s; SET wal_sender_timeout = %d"
+            .formatted(notices, SERVER_PATIENCE.toMillis()));
     text = LogText.of(database);
     wire = database.wire();
     wire.narrowIfNear();
@@ -170,6 +181,15 @@ final class LogStream implements AutoCloseable {
     return bytes;
   }
 
+  /** As {@link #read}, for a commit below the stream's start that the server cannot decode. */
+  void replay(MessageCopies.Commit commit, LogListener listener) {
+    try {
+      decoder.replay(commit, listener);
+    } catch (ImpasseException e) {
+      throw new Ended(e.asErrorInTheLog(), false);
+    }
+  }
+
   /**
    * Uses the stream up with no decoder, until the skimmer has seen enough or the log has reached
    * {@code endPos}. Returns the error with which the server has ended it before that.
@@ -186,6 +206,7 @@ final class LogStream implements AutoCloseable {
             receiveKeepalive();
           }
         }
+        case 'N' -> enough = skimmer.hasEnough(wire.readNotice());
         case 'E' -> {
           return Optional.of(readError());
         }

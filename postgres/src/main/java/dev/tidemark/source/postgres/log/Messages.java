@@ -113,16 +113,32 @@ public final class Messages {
       return;
     }
     ByteReader body = new ByteReader(signed);
+    int kind = readKind(body);
+    if (!proved && kind != 'M' && kind != 'G') {
+      receipts.require(pos, commitPos, txid, whole);
+    }
+    parseAndObey(kind, body.rest(), pos, txid, transaction);
+  }
+
+  /** Only Tidemark's administrator can write a copy, so it needs no proof. */
+  void read(MessageCopies.Copy copy, TransactionBuffer transaction) {
+    ByteReader body = new ByteReader(copy.body());
+    int kind = readKind(body);
+    parseAndObey(kind, body.rest(), copy.pos(), copy.txid(), transaction);
+  }
+
+  private static int readKind(ByteReader body) {
     if (body.readByte() != VERSION) {
       throw new ImpasseException(
           "a newer release set the source up; upgrade Tidemark on this node");
     }
-    int kind = body.readByte();
-    if (!proved && kind != 'M' && kind != 'G') {
-      receipts.require(pos, commitPos, txid, whole);
-    }
+    return body.readByte();
+  }
+
+  private void parseAndObey(
+      int kind, Slice payload, long pos, long txid, TransactionBuffer transaction) {
     try {
-      obey(kind, body.rest(), pos, txid, transaction);
+      obey(kind, payload, pos, txid, transaction);
     } catch (JacksonException e) {
       throw new ImpasseException("a signed message cannot be parsed");
     }

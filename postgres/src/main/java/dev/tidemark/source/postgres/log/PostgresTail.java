@@ -11,6 +11,7 @@ import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.Wire;
+import dev.tidemark.source.postgres.log.LogStream.Notices;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
@@ -122,14 +123,22 @@ public final class PostgresTail implements LogTail {
     Messages messages =
         new Messages(names, secrets, secretWatch, marks, receipts, guard, publications);
     undecoded =
-        new UndecodedCommits(beside, new SlotCopies(connect, names), names, gates, options, guard);
+        new UndecodedCommits(
+            beside,
+            new SlotCopies(connect, names),
+            new MessageCopies(connect, names, receipts),
+            names,
+            gates,
+            options,
+            guard);
     decoders =
         (wire, text) ->
             new LogDecoder(
                 wire, text, messages, gates, rights, options, recentTxid, unsent, undecoded);
     stream =
-        beside.orClose(
-            () -> new LogStream(database, names, start, publications(), connect, decoders));
+        beside.orClose(() ->
+            new LogStream(
+                database, names, start, publications(), Notices.WARNING, connect, decoders));
   }
 
   @Override
@@ -222,18 +231,26 @@ public final class PostgresTail implements LogTail {
       if (unsent.isLeavingOut() && stream.isPast(unsent.place())) {
         goOnAfterUnsent();
       }
-      if (!rights.hasVouchedFor(stream.decoder().beginPos())) {
+      Optional<MessageCopies.Commit> passed = undecoded.toReplay();
+      long beginPos = passed.isPresent() ? passed.get().place() + 1 : stream.decoder().beginPos();
+      if (!rights.hasVouchedFor(beginPos)) {
         if (delivered) {
           return;
         }
         rights.vouch();
       }
-      if (!stream.hasBuffered() && (delivered || !stream.await(deadlineNanos))) {
+      if (passed.isEmpty()
+          && !stream.hasBuffered()
+          && (delivered || !stream.await(deadlineNanos))) {
         return;
       }
       long before = stream.decoder().deliveredPos();
       try {
-        bytes += stream.read(listener);
+        if (passed.isPresent()) {
+          stream.replay(passed.get(), listener);
+        } else {
+          bytes += stream.read(listener);
+        }
         delivered |= stream.decoder().deliveredPos() > before;
       } catch (LogStream.Ended ended) {
         if (!tryOtherTables(ended)) {
@@ -392,8 +409,7 @@ public final class PostgresTail implements LogTail {
       return;
     }
     String cause = verdict.orElseThrow(() -> error);
-    if (undecodable && undecoded.mayPassOver()) {
-      passOverCommit(cause);
+    if (undecodable && undecoded.mayPassOver() && passOverCommit(cause)) {
       return;
     }
     boolean unprintable = LastingErrors.unprintable(error).isPresent();
@@ -424,39 +440,43 @@ public final class PostgresTail implements LogTail {
     replaceStream(unsent.start(stream.pos()));
   }
 
-  private void passOverCommit(String cause) {
+  /** Returns false if no later change may pass. */
+  private boolean passOverCommit(String cause) {
     if (!readPublications(beside).equals(publications)) {
       // The message that says so may be in that transaction.
       throw new SourceException("more spare publications are now in use, so the relay restarts");
     }
-    LOG.warn(
-        "PostgreSQL cannot decode a transaction ({}); it has no events, and every table is repaired",
-        cause);
     gates.abandon();
     if (unsent.isLeavingOut()) {
       var _ = unsent.end();
     }
-    replaceStream(
-        undecoded.passOver(
-            stream,
-            pos -> {
-              replaceStream(pos);
-              return stream;
-            }));
+    OptionalLong next = undecoded.passOver(stream, this::reopen);
+    if (next.isPresent()) {
+      LOG.warn(
+          "PostgreSQL cannot decode a transaction ({}); it has no events, and every table is repaired",
+          cause);
+      replaceStream(next.getAsLong());
+    }
+    return next.isPresent();
   }
 
   private void replaceStream(long after) {
+    var _ = reopen(after, Notices.WARNING);
+  }
+
+  private LogStream reopen(long after, Notices notices) {
     try (LogStream last = stream) {
       var _ = last.stop();
     }
     Database database = reconnect.get();
     stream =
-        database.orClose(
-            () -> new LogStream(database, names, after, publications(), connect, decoders));
+        database.orClose(() ->
+            new LogStream(database, names, after, publications(), notices, connect, decoders));
     // If another tail has had the slot meanwhile, the server silently begins where that one ended.
     if (new ReplicationSlot(beside, names).position().orElse(Long.MAX_VALUE) > after) {
       throw new SourceException(
           "another relay has moved the replication slot, so this one restarts");
     }
+    return stream;
   }
 }

@@ -1,16 +1,19 @@
 package dev.tidemark.source.postgres.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.LogGates;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.source.postgres.connection.ServerErrors;
+import dev.tidemark.source.postgres.log.LogStream.Notices;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A stream forgets, unread, each transaction whose commit record begins before its start. So it
  * is enough to know that record's place. The slot is not moved, and a later tail finds the same.
  *
- * <p>The transaction's DDL is lost with it. That could have disguised what is excluded, or taken a
- * right, so where either is possible no later change may pass.
+ * <p>Its messages about DDL come from their {@link MessageCopies}. If those may be incomplete, the
+ * DDL could have disguised what is excluded, or taken a right. Where either is possible, no later
+ * change may then pass.
  */
 final class UndecodedCommits {
   /** Each costs new streams. A longer run, as after a move to another tablespace, is searched. */
@@ -38,26 +42,35 @@ final class UndecodedCommits {
   /** Records begin at multiples of this. */
   private static final int ALIGNMENT_BYTES = 8;
 
+  /** Ends the last stream, and starts one at a position. */
+  interface Streams {
+    LogStream reopen(long pos, Notices notices);
+  }
+
   private final Database database;
   private final SlotCopies copies;
+  private final MessageCopies messageCopies;
   private final Names names;
   private final LogGates gates;
   private final SourceOptions options;
   private final String guard;
+  private final Deque<MessageCopies.Commit> unreplayed = new ArrayDeque<>();
   private Mark.@Nullable Undecoded untold;
   private int inARow;
-  private boolean passedAny;
+  private long passedPos;
 
   /** {@code guard} is that of the event triggers when the tail opened. */
   UndecodedCommits(
       Database database,
       SlotCopies copies,
+      MessageCopies messageCopies,
       Names names,
       LogGates gates,
       SourceOptions options,
       String guard) {
     this.database = database;
     this.copies = copies;
+    this.messageCopies = messageCopies;
     this.names = names;
     this.gates = gates;
     this.options = options;
@@ -65,49 +78,77 @@ final class UndecodedCommits {
   }
 
   boolean hasPassedAny() {
-    return passedAny;
+    return passedPos != 0;
   }
 
   boolean mayPassOver() {
-    return inARow < MOST_IN_A_ROW
-        && options.patterns().exclude().isEmpty()
-        && !gates.excludesAny()
-        && database.test(
-            names.sql("SELECT @name@.guard() = ? AND NOT @name@.may_have_lost_right()"), guard);
+    return inARow < MOST_IN_A_ROW && database.test(names.sql("SELECT @name@.guard() = ?"), guard);
   }
 
   /**
-   * Returns where the next stream must start. Call while the failed one is still open.
-   *
-   * @param reopen ends the last stream, and starts one at this position
+   * Returns where the next stream must start, or nothing if no later change may pass. Call while
+   * the failed stream is still open.
    */
-  long passOver(LogStream failed, LongFunction<LogStream> reopen) {
+  OptionalLong passOver(LogStream failed, Streams streams) {
     long above = untold == null ? failed.pos() : untold.above();
     long endPos = database.number("SELECT pg_current_wal_flush_lsn() - '0/0'");
     OptionalLong exact =
         ++inARow > MOST_ONE_BY_ONE ? OptionalLong.empty() : insideCommit(failed, endPos);
     // Two failing commits look alike to streams, so these can miss sound ones between them.
-    LongPredicate failsFirst = pos -> pos < endPos && fails(reopen.apply(pos), endPos);
+    LongPredicate failsFirst =
+        pos -> pos < endPos && fails(streams.reopen(pos, Notices.WARNING), endPos);
     long next = exact.orElseGet(() -> search(failed.pos(), INTO_COMMIT_BYTES, failsFirst));
+    Optional<List<MessageCopies.Commit>> copied =
+        messageCopies.of(failed.pos(), next, pos -> streams.reopen(pos, Notices.DEBUG2));
+    if (copied.isEmpty() && couldUnseenDdlLeak()) {
+      return OptionalLong.empty();
+    }
     if (exact.isEmpty()) {
       // An operator's marks may lie between two failing commits.
       var _ = database.find(names.sql("SELECT @name@.request('{}', ?)"), next);
     }
-    untold = new Mark.Undecoded(above, EndedNames.find(database, gates, () -> reopen.apply(next)));
-    passedAny = true;
-    return next;
+    untold =
+        new Mark.Undecoded(
+            above, EndedNames.find(database, gates, () -> streams.reopen(next, Notices.WARNING)));
+    copied.ifPresent(unreplayed::addAll);
+    passedPos = next;
+    return OptionalLong.of(next);
   }
 
-  /** Call at each transaction's beginning. */
+  /** The next of the transactions that were passed over, if it has messages. */
+  Optional<MessageCopies.Commit> toReplay() {
+    return Optional.ofNullable(unreplayed.peek());
+  }
+
+  /** Call wherever the rows of a transaction that is replayed may have been. */
+  void tellOfRows(TransactionBuffer transaction) {
+    transaction.addMark(
+        Slice.of(new Mark.Unsent(requireNonNull(untold).above(), List.of()).encode()));
+  }
+
+  /** Call in each transaction that is delivered. */
   void tell(TransactionBuffer transaction) {
     if (untold != null) {
       transaction.addMark(Slice.of(untold.encode()));
     }
   }
 
+  /** A search may have passed over later commits too, and the next one must tell of those. */
+  void replayed() {
+    if (unreplayed.remove().place() + INTO_COMMIT_BYTES >= passedPos) {
+      committed();
+    }
+  }
+
   void committed() {
     untold = null;
     inARow = 0;
+  }
+
+  private boolean couldUnseenDdlLeak() {
+    return !options.patterns().exclude().isEmpty()
+        || gates.excludesAny()
+        || database.test(names.sql("SELECT @name@.may_have_lost_right()"));
   }
 
   /** A position inside the commit record at which the stream has failed, if the server tells. */
@@ -132,20 +173,13 @@ final class UndecodedCommits {
         .findFirst();
   }
 
-  /** The same position as the server's statistics give. It takes no right, but a free slot. */
+  /** The same position as the server's statistics give. It takes no right. */
   private Optional<Long> decodedUntil(LogStream failed, long endPos) {
     long start = failed.pos();
     LongPredicate decodes =
         end -> end <= endPos && copies.decodes(start, end, failed.publications());
-    try {
-      long failing = search(start - start % ALIGNMENT_BYTES, ALIGNMENT_BYTES, decodes);
-      return failing <= endPos ? Optional.of(failing - ALIGNMENT_BYTES) : Optional.empty();
-    } catch (SourceException e) {
-      if (!ServerErrors.refusesSlot(e)) {
-        throw e;
-      }
-      return Optional.empty();
-    }
+    long failing = search(start - start % ALIGNMENT_BYTES, ALIGNMENT_BYTES, decodes);
+    return failing <= endPos ? Optional.of(failing - ALIGNMENT_BYTES) : Optional.empty();
   }
 
   /**

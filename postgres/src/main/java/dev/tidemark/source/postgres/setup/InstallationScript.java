@@ -17,9 +17,7 @@ final class InstallationScript {
   /** Rises whenever nodes need something that earlier scripts did not make. */
   static final int VERSION = 8;
 
-  /**
-   * Follows {@code SELECT}. The large object of ledger.sql is in no schema, and bears a comment.
-   */
+  /** Follows {@code SELECT}. Tidemark's large objects are in no schema, and bear a comment. */
   static final String UNLINK_LEDGER =
       "pg_catalog.lo_unlink(objoid) FROM pg_catalog.pg_description"
           + " JOIN pg_catalog.pg_largeobject_metadata ON oid = objoid AND pg_catalog.pg_has_role(lomowner, 'USAGE')"
@@ -37,6 +35,7 @@ final class InstallationScript {
           "state.sql",
           "slot.sql",
           "ledger.sql",
+          "message_copies.sql",
           "receipts.sql",
           "latest.sql",
           "commands.sql",

@@ -140,6 +140,22 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     }
     if (database.test(
         """
+        SELECT count(*) FILTER (WHERE slot_name <> ?) + 1 = current_setting('max_replication_slots')::int
+          AND current_setting('server_version_num')::int >= 150000 AND NOT pg_has_role('pg_read_all_stats', 'USAGE')
+          AND EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace(?) AND proname = 'decoded_until'
+                        AND NOT pg_has_role(proowner, 'pg_read_all_stats', 'USAGE'))
+        FROM pg_replication_slots
+        """,
+        names.object(),
+        names.object())) {
+      problems.add(
+          new Problem(
+              "no second replication slot is free, so output would stop if PostgreSQL could not decode two transactions",
+              "grant pg_read_all_stats to %s, or leave a slot free".formatted(role),
+              false));
+    }
+    if (database.test(
+        """
         SELECT count(*) >= current_setting('max_wal_senders')::int FROM pg_stat_replication
         WHERE NOT starts_with(application_name, ?)
         """,

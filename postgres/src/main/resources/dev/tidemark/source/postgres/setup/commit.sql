@@ -39,6 +39,10 @@ BEGIN
   END CASE;
 END $$;
 
+-- Whether the task may log messages in a transaction that has turned read-only.
+CREATE OR REPLACE FUNCTION @name@.needs_pass(task text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+  SELECT task ~ 'announce|weigh|withdraw' $$;
+
 -- A trigger fires for a row that has been deleted since.
 CREATE OR REPLACE FUNCTION @name@.enqueue(task text, ids oid[], some_ids oid[]) RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on SET jit = off AS $$
@@ -50,7 +54,7 @@ BEGIN
   VALUES (task, ids, some_ids, concat(current_setting('@name@.round', true)), sha256(uuid_send(gen_random_uuid())))
   RETURNING ctid, sha256(pass) INTO place, ticket;
   DELETE FROM @name@.tidemark_scratch_types WHERE ctid = place;
-  IF task ~ 'announce|weigh|withdraw' THEN
+  IF @name@.needs_pass(task) THEN
     PERFORM @name@.emit('T', ticket) WHERE @name@.latest('@name@.has_secret()')::boolean;
   END IF;
 END $$;
@@ -107,6 +111,9 @@ BEGIN
     PERFORM @name@.carry_out(NEW.task, NEW.ids, NEW.some_ids);
     PERFORM set_config('@name@.pass', '', true);
   END IF;
+  -- Without this, the copies of the transaction's messages do not count as complete.
+  PERFORM @name@.copy_message(pg_current_wal_insert_lsn(), decode('01', 'hex') || 'Z')
+  WHERE @name@.needs_pass(NEW.task) AND NOT current_setting('transaction_read_only')::boolean;
   RETURN NULL;
 END $$;
 

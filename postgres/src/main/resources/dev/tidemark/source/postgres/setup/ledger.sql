@@ -43,21 +43,21 @@ LANGUAGE sql IMMUTABLE AS $$ SELECT ('x' || encode(substr(bytes, place + 1, 8), 
 
 -- As nextval(), which would change what lastval() gives the application. Any user can take an advisory
 -- lock, so it does without after a moment.
-CREATE OR REPLACE FUNCTION @name@.next_serial() RETURNS bigint LANGUAGE plpgsql SET jit = off AS $$
+CREATE OR REPLACE FUNCTION @name@.next_serial(counter regclass) RETURNS bigint LANGUAGE plpgsql SET jit = off AS $$
 DECLARE
   serial bigint;
 BEGIN
   -- This takes the sequence's own lock first, so that nothing waits under the other.
-  PERFORM pg_sequence_last_value('@name@.ledger_serial');
+  PERFORM pg_sequence_last_value(counter);
   FOR nap IN 1..50 LOOP
     -- No cancel comes in the middle of one expression, so the lock cannot be left behind.
     serial := CASE WHEN NOT pg_try_advisory_lock(hashtext('@name@'), 2) THEN NULL
-                   ELSE setval('@name@.ledger_serial', coalesce(pg_sequence_last_value('@name@.ledger_serial'), 0) + 1)
+                   ELSE setval(counter, coalesce(pg_sequence_last_value(counter), 0) + 1)
                      * pg_advisory_unlock(hashtext('@name@'), 2)::int END;
     EXIT WHEN serial IS NOT NULL;
     PERFORM pg_sleep(0.001);
   END LOOP;
-  RETURN coalesce(serial, nextval('@name@.ledger_serial'));
+  RETURN coalesce(serial, nextval(counter));
 END $$;
 
 -- The caller has a lock on the table of receipts, which keeps pack_ledger() away until it commits.
@@ -67,7 +67,7 @@ DECLARE
   later bigint;
 BEGIN
   IF ledger.file IS NOT NULL THEN
-    later := @name@.next_serial() - ledger.serial;
+    later := @name@.next_serial('@name@.ledger_serial') - ledger.serial;
     -- A job that sets every sequence must neither fail DDL nor make the object huge.
     IF later BETWEEN 1 AND 10000000 THEN
       PERFORM lo_lseek64(ledger.file, (ledger.length / 2048 + later) * 2048, 0);
@@ -78,7 +78,7 @@ BEGIN
 END $$;
 
 -- That of 0.7.0 would take the calls with one number.
-DROP FUNCTION IF EXISTS @name@.add_to_ledger(bigint);
+DROP FUNCTION IF EXISTS @name@.add_to_ledger(bigint), @name@.next_serial();
 
 -- Its receipts. They mean nothing in another log, to which a dump can carry them.
 CREATE OR REPLACE FUNCTION @name@.read_ledger() RETURNS SETOF bigint LANGUAGE plpgsql AS $$
@@ -116,8 +116,17 @@ BEGIN
   PERFORM lo_close(file);
 END $$;
 
--- Its id is far from those that a database gives out, as a dump may be restored beside those.
 -- All may read it, or their pg_dump would fail.
+CREATE OR REPLACE FUNCTION @name@.make_large_object(id oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM lo_create(id);
+  PERFORM @name@.run(format(
+    'COMMENT ON LARGE OBJECT %1$s IS ''@name@''; GRANT SELECT ON LARGE OBJECT %1$s TO PUBLIC;'
+    || 'ALTER LARGE OBJECT %1$s OWNER TO %2$s',
+    id, (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = '@name@')));
+END $$;
+
+-- Its id is far from those that a database gives out, as a dump may be restored beside those.
 CREATE OR REPLACE FUNCTION @name@.make_ledger() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   id oid;
@@ -125,12 +134,9 @@ BEGIN
   LOCK @name@.tidemark_turn IN EXCLUSIVE MODE;
   IF @name@.ledger() IS NULL AND NOT current_setting('lo_compat_privileges')::boolean THEN
     PERFORM @unlink_ledger@;
-    id := lo_create((2 ^ 31 * (1.25 + random() / 2))::bigint::oid);
+    id := (2 ^ 31 * (1.25 + random() / 2))::bigint::oid;
+    PERFORM @name@.make_large_object(id);
     PERFORM @name@.pack_ledger(id, '{}');
-    PERFORM @name@.run(format(
-      'COMMENT ON LARGE OBJECT %1$s IS ''@name@''; GRANT SELECT ON LARGE OBJECT %1$s TO PUBLIC;'
-      || 'ALTER LARGE OBJECT %1$s OWNER TO %2$s',
-      id, (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = '@name@')));
     PERFORM setval('@name@.ledger_id', id::bigint);
   END IF;
 EXCEPTION WHEN OTHERS THEN

@@ -81,20 +81,21 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 BEGIN
   IF to_regclass('@name@.tidemark_scratch_receipts') IS NULL THEN
     PERFORM @name@.run('CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (
-      pos bigint PRIMARY KEY, ledger oid, bound bigint) WITH (vacuum_truncate = false)');
+      pos bigint PRIMARY KEY, ledger oid, bound bigint, copies0 oid, copies1 oid) WITH (vacuum_truncate = false)');
   ELSIF NOT EXISTS (SELECT FROM pg_attribute
-                    WHERE attrelid = to_regclass('@name@.tidemark_scratch_receipts') AND attname = 'bound') THEN
-    -- Up to 0.7.0 there were no digests.
-    PERFORM @name@.run('ALTER TABLE @name@.tidemark_scratch_receipts ADD bound bigint');
+                    WHERE attrelid = to_regclass('@name@.tidemark_scratch_receipts') AND attname = 'copies1') THEN
+    -- Up to 0.7.0 there were neither digests nor copies.
+    PERFORM @name@.run('ALTER TABLE @name@.tidemark_scratch_receipts ADD IF NOT EXISTS bound bigint, ADD copies0 oid, ADD copies1 oid');
   END IF;
   PERFORM @name@.run(format('CREATE OR REPLACE TRIGGER refuse_others BEFORE INSERT OR UPDATE OR DELETE ON %s
                              EXECUTE FUNCTION @name@.refuse_others()', id))
   FROM unnest('{receipts, counters}'::text[]) part, to_regclass('@name@.tidemark_scratch_' || part) id
   WHERE id IS NOT NULL AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = id AND tgname = 'refuse_others');
   PERFORM @name@.make_ledger() WHERE @name@.ledger() IS NULL;
+  PERFORM @name@.make_copies_objects() WHERE @name@.copies_object(0) IS NULL OR @name@.copies_object(1) IS NULL;
   -- vacuumlo removes the large objects that no row names.
-  INSERT INTO @name@.tidemark_scratch_receipts VALUES (0, @name@.ledger())
-  ON CONFLICT (pos) DO UPDATE SET ledger = excluded.ledger;
+  INSERT INTO @name@.tidemark_scratch_receipts VALUES (0, @name@.ledger(), NULL, @name@.copies_object(0), @name@.copies_object(1))
+  ON CONFLICT (pos) DO UPDATE SET ledger = excluded.ledger, copies0 = excluded.copies0, copies1 = excluded.copies1;
   PERFORM @name@.pack_receipts();
   RETURN @name@.ledger() IS NOT NULL;
 END $$;

@@ -138,6 +138,9 @@ BEGIN
   earliest := pg_current_wal_insert_lsn() + 1;
   logged := pg_logical_emit_message(true, '@name@', content);
   latest := pg_current_wal_insert_lsn();
+  IF receipted AND to_regproc('@name@.copy_message') IS NOT NULL THEN
+    PERFORM @name@.copy_message(CASE WHEN logged BETWEEN earliest AND latest THEN logged ELSE earliest END, body);
+  END IF;
   -- Aurora is reported to return, now and then, a position that is not the message's.
   IF logged NOT BETWEEN earliest AND latest THEN
     IF receipted THEN

@@ -1,0 +1,118 @@
+package dev.tidemark.source.postgres.log;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/**
+ * Reads what the triggers have logged in transactions that cannot be decoded, from the copies of
+ * message_copies.sql. Such a transaction then lacks only its rows, as one does that a spare
+ * publication has to give.
+ */
+record MessageCopies(Supplier<Database> connect, Names names, Receipts receipts) {
+  /** Is copied and not logged, once a task that has a message {@code T} is done. */
+  private static final int TASK_DONE = 'Z';
+
+  /** {@code body} is as in {@link Messages}, and {@code pos} is where the log has its end. */
+  record Copy(long pos, long txid, long micros, Slice body) {
+    int kind() {
+      return body.array()[body.offset() + 1];
+    }
+  }
+
+  /** {@code place} is the beginning of its commit record. */
+  record Commit(long place, List<Copy> copies) {
+    List<Copy> messages() {
+      return copies.stream().filter(copy -> copy.kind() != TASK_DONE).toList();
+    }
+
+    /** A task can copy nothing if its transaction has turned read-only. */
+    boolean isWhole() {
+      return copies.stream().filter(copy -> copy.kind() == 'T').count()
+          == copies.stream().filter(copy -> copy.kind() == TASK_DONE).count();
+    }
+  }
+
+  /**
+   * Those with messages, of the commits whose records begin from the one position and below the
+   * other. Empty if any message may be missing.
+   *
+   * @param reopen ends the last stream, and starts one with debug notices at this position
+   */
+  Optional<List<Commit>> of(long fromPos, long belowPos, LongFunction<LogStream> reopen) {
+    try (Database database = connect.get()) {
+      database.setSilenceMillis(0);
+      Optional<NavigableMap<Long, Long>> txids =
+          read(database, List.of()).flatMap(_ -> place(database, fromPos, belowPos, reopen));
+      return txids.flatMap(byPlace -> commits(database, byPlace));
+    }
+  }
+
+  private Optional<NavigableMap<Long, Long>> place(
+      Database database, long fromPos, long belowPos, LongFunction<LogStream> reopen) {
+    // The stream must meet a commit that it is sure to announce.
+    long recentTxid =
+        database.number(names.sql("SELECT pg_current_xact_id()::text FROM @name@.touch_catalog()"));
+    long endPos = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
+    CommitPlaces places = new CommitPlaces(fromPos, belowPos);
+    reopen
+        .apply(endPos)
+        .skim(endPos, places)
+        .ifPresent(error -> {
+          throw error;
+        });
+    return places
+        .found()
+        .map(xids -> {
+          NavigableMap<Long, Long> txids = new TreeMap<>();
+          xids.forEach((place, xid) -> txids.put(place, LogDecoder.widen(xid, recentTxid)));
+          return txids;
+        });
+  }
+
+  private Optional<List<Commit>> commits(Database database, NavigableMap<Long, Long> txids) {
+    txids.values().forEach(receipts::awaitVisible);
+    return read(database, List.copyOf(txids.values()))
+        .map(copies -> {
+          Map<Long, List<Copy>> byTxid = copies.stream().collect(groupingBy(Copy::txid));
+          List<Commit> commits = new ArrayList<>();
+          txids.forEach((place, txid) -> {
+            if (byTxid.containsKey(txid)) {
+              commits.add(new Commit(place, byTxid.get(txid)));
+            }
+          });
+          return commits;
+        })
+        .filter(commits -> commits.stream().allMatch(Commit::isWhole))
+        .map(List::copyOf);
+  }
+
+  private Optional<List<Copy>> read(Database database, List<Long> txids) {
+    List<Optional<Copy>> rows =
+        database.query(
+            names.sql("SELECT pos, txid, micros, body FROM @name@.message_copies(?::bigint[])"),
+            row ->
+                row.getObject(1) == null
+                    ? Optional.empty()
+                    : Optional.of(
+                        new Copy(
+                            row.getLong(1),
+                            row.getLong(2),
+                            row.getLong(3),
+                            Slice.of(row.getBytes(4)))),
+            (Object) txids.stream().mapToLong(Long::longValue).toArray());
+    return rows.stream().allMatch(Optional::isPresent)
+        ? Optional.of(rows.stream().flatMap(Optional::stream).toList())
+        : Optional.empty();
+  }
+}
