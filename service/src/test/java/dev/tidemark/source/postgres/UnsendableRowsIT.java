@@ -12,6 +12,7 @@ import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,16 +136,29 @@ class UnsendableRowsIT {
   }
 
   @Test
-  void hundredsOfTablesThatOneMigrationMakesAfterItsFirstChangeHaveGaps() {
+  void hundredsOfTablesThatOneMigrationMakesKeepTheirChangesFromVersion18On() {
     commit(
-        bad("t"),
-        "DO $$ BEGIN FOR n IN 0..200 LOOP EXECUTE format('CREATE TABLE u%s (c text)', n); END LOOP; END $$",
-        good("u0"),
-        good("a"));
+        good("a"),
+        """
+        DO $$ BEGIN FOR n IN 0..249 LOOP
+          EXECUTE format('CREATE TABLE u%s (c text); INSERT INTO u%1$s VALUES (1)', n);
+        END LOOP; END $$
+        """,
+        bad("u100"),
+        bad("u200"),
+        "DROP TABLE u200");
 
-    assertThat(changed()).containsExactly("a");
-    assertThat(withGaps("u0", "u200", "a")).containsExactly("u0", "u200");
-    assertThat(singlesOf("u200")).isOne();
+    if (SERVER.majorVersion() >= 18) {
+      assertThat(changed()).hasSize(249).startsWith("a", "u0").endsWith("u249");
+      assertThat(withGaps("u0", "u99", "u100", "u101", "u201", "u249", "a"))
+          .containsExactly("u100");
+      String groups =
+          "SELECT count(DISTINCT shared) || ' ' || count(*) FROM @name@.groups_of_singles()";
+      assertThat(database.query(names.sql(groups))).isEqualTo("3 185");
+    } else {
+      assertThat(changed()).containsExactly("a");
+      assertThat(withGaps("u0", "u249", "a")).containsExactly("u0", "u249");
+    }
   }
 
   @Test
@@ -161,8 +175,7 @@ class UnsendableRowsIT {
   }
 
   @Test
-  void partitionsKeepTheirChangesFromVersion15On() {
-    assumeTrue(SERVER.majorVersion() >= 15);
+  void partitionsKeepTheirChanges() {
     database.execute(
         "CREATE TABLE whole (c text) PARTITION BY LIST (c)",
         "CREATE TABLE p PARTITION OF whole FOR VALUES IN ('x')",
@@ -172,6 +185,39 @@ class UnsendableRowsIT {
 
     assertThat(changed()).containsExactly("p");
     assertThat(withGaps("p", "q")).containsExactly("q");
+  }
+
+  /** Version 14 leaves a partition's changes out if a publication changes at the wrong moment. */
+  @Test
+  void manyPartitionsKeepTheirChangesWhileAnotherPublicationChanges() {
+    database.execute(
+        "CREATE TABLE whole (c text, n int) PARTITION BY LIST (n)",
+        """
+        DO $$ BEGIN FOR n IN 0..129 LOOP
+          EXECUTE format('CREATE TABLE p%s PARTITION OF whole FOR VALUES IN (%1$s)', n);
+        END LOOP; END $$
+        """,
+        "CREATE PUBLICATION other");
+    database.events();
+    TestDatabase.Client busy = database.client().execute("SET synchronous_commit = off");
+    CompletableFuture<Void> changes =
+        CompletableFuture.runAsync(() ->
+            busy.execute(
+                """
+                DO $$ BEGIN FOR n IN 1..1500 LOOP
+                  ALTER PUBLICATION other ADD TABLE a; COMMIT;
+                  ALTER PUBLICATION other DROP TABLE a; COMMIT;
+                END LOOP; END $$
+                """));
+
+    commit(
+        "INSERT INTO whole SELECT 'x', generate_series(0, 128)",
+        "UPDATE p7 SET c = convert_from('\\xfefe', 'EUC_JP')",
+        good("b"));
+    changes.join();
+
+    assertThat(changed()).hasSize(129).doesNotContain("p7").startsWith("p0").endsWith("p128", "b");
+    assertThat(withGaps("p0", "p7", "p8", "p71", "p129", "b")).containsExactly("p7");
   }
 
   /** The first leaves it as an earlier release did. */

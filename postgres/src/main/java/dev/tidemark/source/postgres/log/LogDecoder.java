@@ -5,6 +5,7 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.LogGates;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Wire;
+import java.util.function.IntConsumer;
 
 /**
  * Follows version 1 of {@code pgoutput}'s protocol, in which a transaction comes whole after its
@@ -51,6 +52,7 @@ final class LogDecoder implements AutoCloseable {
     rows = new RowDecoder(wire, text, relations, options.spillDirectory());
     transaction = new TransactionBuffer(relations, gates, rights, options);
     txid = recentTxid;
+    unsent.singles().ifPresent(SendableTables::begin);
   }
 
   /** The 64-bit id nearest to {@code near} that ends in these 32 bits. */
@@ -122,13 +124,13 @@ final class LogDecoder implements AutoCloseable {
       case 'R' -> rows.readRelation();
       case 'I', 'U', 'D' -> {
         transaction.addAddress(recordPos);
-        rows.readChange(type, transaction);
+        rows.readChange(type, readChanged(), transaction);
       }
       case 'M' -> {
         messages.read(wire, txid, beginPos, transaction);
         unsent.tell(transaction, false);
       }
-      case 'T' -> readTruncate();
+      case 'T' -> readTruncate(transaction::addTruncate);
       case 'O', 'Y' -> {}
       // PostgreSQL 18 announces a large rollback, though it has sent nothing of that transaction.
       case 'A' -> {}
@@ -170,19 +172,31 @@ final class LogDecoder implements AutoCloseable {
       case 'B' -> beginPos = wire.readLong() + 1;
       case 'C' -> commitPos = beginPos;
       case 'R' -> search.described(Integer.toUnsignedLong(wire.readInt()));
+      case 'I', 'U', 'D' -> readChanged();
+      case 'T' -> readTruncate(_ -> {});
       default -> {}
     }
   }
 
-  private void readTruncate() {
+  /** Reads the id of a change's table. */
+  private int readChanged() {
+    int relation = wire.readInt();
+    unsent.changed(Integer.toUnsignedLong(relation));
+    return relation;
+  }
+
+  private void readTruncate(IntConsumer tables) {
     int count = wire.readInt();
     wire.skip(1);
     for (int index = 0; index < count; index++) {
-      transaction.addTruncate(wire.readInt());
+      tables.accept(readChanged());
     }
   }
 
   private void commit(LogListener listener) {
+    if (unsent.lacksChanges()) {
+      throw new ImpasseException(UnsentRows.LEFT_OUT);
+    }
     // The commit's start can equal the end of the one before, so only ends are positions.
     wire.skip(1 + Long.BYTES);
     commitPos = wire.readLong();

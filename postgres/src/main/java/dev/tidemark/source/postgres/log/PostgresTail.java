@@ -381,6 +381,9 @@ public final class PostgresTail implements LogTail {
       return false;
     } else if (tables.isSearching() && LastingErrors.unprintable(ended.error).isPresent()) {
       tables.failed();
+    } else if (!ended.byServer && report.equals(UnsentRows.LEFT_OUT)) {
+      LOG.warn("{}, so the transaction is read again", report);
+      gates.abandon();
     } else if (!SendableTables.namesASingle(report)) {
       return false;
     } else if (tables.namesAll()) {

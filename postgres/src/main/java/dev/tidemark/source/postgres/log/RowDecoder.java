@@ -42,8 +42,7 @@ final class RowDecoder {
   }
 
   /** Reads an insert, update or delete. One that cannot be delivered whole refuses its table. */
-  void readChange(int type, TransactionBuffer transaction) {
-    int id = wire.readInt();
+  void readChange(int type, int id, TransactionBuffer transaction) {
     Relation relation = relations.get(id);
     if (relation == null) {
       throw new ImpasseException("pgoutput sent a row of a table that it has not described");

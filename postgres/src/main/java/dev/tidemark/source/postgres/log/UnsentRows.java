@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * server passes over a transaction that has nothing else, and then the next one carries the mark.
  */
 final class UnsentRows {
+  static final String LEFT_OUT = "PostgreSQL has left out changes of a partition";
+
   private static final long NONE = Long.MAX_VALUE;
 
   private boolean leavingOut;
@@ -59,6 +61,18 @@ final class UnsentRows {
   Optional<SendableTables> singles() {
     return Optional.ofNullable(
         leavingOut && sendable != null && !sendable.isEmpty() ? sendable : null);
+  }
+
+  /** The stream has given a change of this table. */
+  void changed(long relation) {
+    if (leavingOut && sendable != null) {
+      sendable.changed(relation);
+    }
+  }
+
+  /** As {@link SendableTables#lacksChanges}. */
+  boolean lacksChanges() {
+    return singles().filter(SendableTables::lacksChanges).isPresent();
   }
 
   /** Those by which the stretch is read next. */

@@ -47,9 +47,7 @@ public final class SingleUpkeep {
       work.add(() -> call("refit_single(?::oid)", table));
     }
     if (empty.isEmpty()) {
-      empty =
-          database.texts(
-              names.sql("SELECT publication FROM @name@.singles() WHERE members = '{}'"));
+      empty = database.texts(names.sql("SELECT @name@.empty_singles()"));
       emptySince = database.text("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     } else if (database.test(names.sql("SELECT @name@.precedes_slot(?::xid8)"), emptySince)) {
       empty.forEach(single -> work.add(() -> call("drop_single(?)", single)));

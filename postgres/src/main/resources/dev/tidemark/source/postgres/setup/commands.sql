@@ -50,7 +50,7 @@ CREATE OR REPLACE FUNCTION @name@.drop_from(publication name, members regclass[]
 DECLARE
   -- A single that its table has left must not pass for one whose table was dropped; see singles.sql.
   statement CONSTANT text := format(concat('ALTER PUBLICATION %I DROP TABLE ONLY %s',
-      CASE WHEN publication ^@ '@singles@' THEN '; ALTER PUBLICATION %1$I SET (publish = %3$L)' END),
+      CASE WHEN publication ^@ '@singles@' AND publication NOT LIKE '%$group%' THEN '; ALTER PUBLICATION %1$I SET (publish = %3$L)' END),
     publication, array_to_string(members, ', ONLY '), '');
 BEGIN
   PERFORM @name@.run(statement);

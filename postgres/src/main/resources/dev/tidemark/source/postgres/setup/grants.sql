@@ -27,7 +27,7 @@ GRANT EXECUTE ON FUNCTION @name@.version, @name@.guard, @name@.has_secret, @name
   @name@.keyless_until, @name@.known_floor, @name@.touch_catalog, @name@.set_floor, @name@.adopt_slot, @name@.has_saved_snapshot,
   @name@.capture_role, @name@.note_capture_role, @name@.odd_money, @name@.shut_out,
   @name@.published, @name@.publish, @name@.publish_together, @name@.clash, @name@.publish_generated_columns, @name@.fill_reserve,
-  @name@.precedes_slot, @name@.singles, @name@.tables_to_refit, @name@.refit_single, @name@.drop_single,
+  @name@.precedes_slot, @name@.singles, @name@.groups_of_singles, @name@.empty_singles, @name@.tables_to_refit, @name@.refit_single, @name@.drop_single,
   @name@.clearance, @name@.confirm_clearance, @name@.keep_code_out, @name@.plan_key, @name@.event_triggers,
   @name@.record_inspector, @name@.changed_blocks, @name@.tells_pages,
   @name@.lock_tables, @name@.log_edits, @name@.created_here, @name@.guarded_parts,
