@@ -153,15 +153,51 @@ class UndecodableLogIT {
     assertThatTheSlotIsReplaced();
   }
 
+  /** Its last messages come before a commit that the first tail is asked to confirm. */
   @Test
-  void aPipelineThatExcludesTablesReplacesItsSlotIfAnUndecodableMigrationTurnsReadOnly()
-      throws IOException {
-    database.patterns = new SourceOptions.Patterns(List.of("*"), List.of("hidden.*"));
-    database.execute("CREATE TYPE mood AS ENUM ('good')", "ALTER TABLE imports ADD m mood");
-    database.execute("BEGIN", "INSERT INTO t VALUES (1)", "ALTER TYPE mood ADD VALUE 'bad'");
-    database.execute("SET TRANSACTION READ ONLY", "COMMIT");
+  void anUndecodableRevokeCountsThoughItsTransactionHasTurnedReadOnly() throws IOException {
+    Administrator administrator = new Administrator(database);
+    database.disconnect();
+    administrator.setUp();
+    Source source = administrator.source();
+    database.execute("BEGIN", "INSERT INTO t VALUES (1)");
+    database.execute("REVOKE SELECT ON t FROM " + administrator.role());
+    database.execute("SET TRANSACTION READ ONLY", "PREPARE TRANSACTION 'revoke'");
+    byte[] earlier = {2};
+    try (Session session = source.connect("test");
+        LogRecorder log = new LogRecorder(source.tail("relay"))) {
+      session.mark(List.of(earlier));
+      log.tail().confirm(log.through(earlier).getLast().pos());
+      // The server has read the confirmation by the time that it sends this.
+      session.mark(List.of(earlier));
+      log.through(earlier);
+    }
+    database.execute("COMMIT PREPARED 'revoke'");
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)", "INSERT INTO imports VALUES ('other')");
+    database.execute("GRANT SELECT ON t TO " + administrator.role(), "INSERT INTO t VALUES (3)");
 
-    assertThatTheSlotIsReplaced();
+    assertThat(story(readAtTheThirdTry(source))).containsExactly("lost", "other", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_current_xact_id()::text::bigint", "1::bigint << 62"})
+  void aForgedCopyHoldsTheSlotNoLongerThanItsTransaction(String txid) {
+    database.execute(
+        names.sql(
+            "SELECT pg_logical_emit_message(false, '@name@$copy', sha256('') || int8send(%s) || '12')"
+                .formatted(txid)));
+    long forged = database.session().mark(List.of());
+
+    TestDatabase.await(() -> {
+      long pos = database.session().mark(List.of());
+      database.events();
+      database.log().tail().confirm(pos);
+      return database
+          .query(
+              "SELECT confirmed_flush_lsn - '0/0' > %d FROM pg_replication_slots".formatted(forged))
+          .equals("t");
+    });
   }
 
   @Test

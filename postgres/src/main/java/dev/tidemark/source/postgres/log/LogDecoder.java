@@ -127,7 +127,7 @@ final class LogDecoder implements AutoCloseable {
         rows.readChange(type, readChanged(), transaction);
       }
       case 'M' -> {
-        messages.read(wire, txid, beginPos, transaction);
+        messages.read(wire, txid, beginPos, commitPos, transaction);
         unsent.tell(transaction, false);
       }
       case 'T' -> readTruncate(transaction::addTruncate);
@@ -146,7 +146,7 @@ final class LogDecoder implements AutoCloseable {
   void replay(MessageCopies.Commit commit, LogListener listener) {
     beginPos = commit.place() + 1;
     gates.begin(beginPos);
-    txid = commit.copies().getLast().txid();
+    txid = commit.txid();
     unsent.tell(transaction, true);
     undecoded.tellOfRows(transaction);
     for (MessageCopies.Copy message : commit.messages()) {
@@ -157,7 +157,7 @@ final class LogDecoder implements AutoCloseable {
     undecoded.replayed();
     unsent.committed(beginPos);
     commitPos = commit.place() + Long.BYTES;
-    commitMicros = commit.copies().getLast().micros();
+    commitMicros = commit.micros();
     deliver(listener);
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.log;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.tidemark.bytes.Slice;
@@ -13,14 +14,23 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Reads what the triggers have logged in transactions that cannot be decoded, from the copies of
  * message_copies.sql. Such a transaction then lacks only its rows, as one does that a spare
  * publication has to give.
  */
-record MessageCopies(Supplier<Database> connect, Names names, Receipts receipts) {
-  /** Is copied and not logged, once a task that has a message {@code T} is done. */
+record MessageCopies(
+    Supplier<Database> connect, Names names, Receipts receipts, LoggedCopies logged) {
+  /** The kind of message that promises a task at the commit, with the hash of its pass. */
+  private static final int TICKET = 'T';
+
+  /**
+   * Kinds that exist only as copies, and enclose those of such a task. Stored ones lack the first.
+   */
+  private static final int TASK_BEGUN = 'Y';
+
   private static final int TASK_DONE = 'Z';
 
   /** {@code body} is as in {@link Messages}, and {@code pos} is where the log has its end. */
@@ -28,17 +38,31 @@ record MessageCopies(Supplier<Database> connect, Names names, Receipts receipts)
     int kind() {
       return body.array()[body.offset() + 1];
     }
+
+    Slice payload() {
+      return new Slice(body.array(), body.offset() + 2, body.length() - 2);
+    }
   }
 
   /** {@code place} is the beginning of its commit record. */
   record Commit(long place, List<Copy> copies) {
     List<Copy> messages() {
-      return copies.stream().filter(copy -> copy.kind() != TASK_DONE).toList();
+      return copies.stream()
+          .filter(copy -> copy.kind() != TASK_BEGUN && copy.kind() != TASK_DONE)
+          .toList();
     }
 
-    /** A task can copy nothing if its transaction has turned read-only. */
+    long txid() {
+      return copies.getFirst().txid();
+    }
+
+    /** No later than its commit. */
+    long micros() {
+      return copies.stream().mapToLong(Copy::micros).max().orElseThrow();
+    }
+
     boolean isWhole() {
-      return copies.stream().filter(copy -> copy.kind() == 'T').count()
+      return copies.stream().filter(copy -> copy.kind() == TICKET).count()
           == copies.stream().filter(copy -> copy.kind() == TASK_DONE).count();
     }
   }
@@ -88,13 +112,24 @@ record MessageCopies(Supplier<Database> connect, Names names, Receipts receipts)
           List<Commit> commits = new ArrayList<>();
           txids.forEach((place, txid) -> {
             if (byTxid.containsKey(txid)) {
-              commits.add(new Commit(place, byTxid.get(txid)));
+              commits.add(new Commit(place, withLogged(txid, byTxid.get(txid))));
             }
           });
           return commits;
         })
         .filter(commits -> commits.stream().allMatch(Commit::isWhole))
         .map(List::copyOf);
+  }
+
+  private List<Copy> withLogged(long txid, List<Copy> stored) {
+    Map<Slice, List<Copy>> byTicket = logged.of(txid);
+    Stream<Copy> tasks =
+        stored.stream()
+            .filter(copy -> copy.kind() == TICKET)
+            .flatMap(ticket -> Stream.ofNullable(byTicket.get(ticket.payload())))
+            .filter(task -> task.getFirst().kind() == TASK_BEGUN)
+            .flatMap(List::stream);
+    return Stream.concat(stored.stream(), tasks).sorted(comparingLong(Copy::pos)).toList();
   }
 
   private Optional<List<Copy>> read(Database database, List<Long> txids) {

@@ -48,6 +48,7 @@ public final class Messages {
   private final List<String> publications;
   private final MarkReader marks;
   private final Receipts receipts;
+  private final LoggedCopies logged;
   private final MessageDigest sha256 = newSha256();
 
   /** The hashes of the passes that count in the transaction at {@code ticketsPos}. */
@@ -61,6 +62,7 @@ public final class Messages {
       SecretWatch secretWatch,
       MarkReader marks,
       Receipts receipts,
+      LoggedCopies logged,
       String guard,
       List<String> publications) {
     this.publications = publications;
@@ -70,6 +72,7 @@ public final class Messages {
     this.guard = guard;
     this.marks = marks;
     this.receipts = receipts;
+    this.logged = logged;
   }
 
   static MessageDigest newSha256() {
@@ -80,11 +83,19 @@ public final class Messages {
     }
   }
 
-  /** {@code commitPos} lies inside the commit record of the transaction. */
-  void read(Wire wire, long txid, long commitPos, TransactionBuffer transaction) {
+  /**
+   * @param commitPos inside the commit record of the transaction
+   * @param lastCommitPos that of the last one which this stream has given whole, or zero
+   */
+  void read(
+      Wire wire, long txid, long commitPos, long lastCommitPos, TransactionBuffer transaction) {
     boolean transactional = wire.readByte() == 1;
     long pos = wire.readLong();
-    if (!transactional || !wire.readString().equals(prefix)) {
+    String given = wire.readString();
+    if (!transactional && given.equals(prefix + "$copy")) {
+      logged.read(wire, pos, lastCommitPos);
+    }
+    if (!transactional || !given.equals(prefix)) {
       return;
     }
     int length = wire.readInt();

@@ -65,6 +65,7 @@ public final class PostgresTail implements LogTail {
   private final ChangedPages changedPages;
   private final UnsentRows unsent = new UnsentRows();
   private final UndecodedCommits undecoded;
+  private final LoggedCopies loggedCopies;
   private final LastingErrors lastingErrors;
   private volatile LogStream stream;
   private long confirmed;
@@ -120,13 +121,15 @@ public final class PostgresTail implements LogTail {
     changedPages = new ChangedPages(beside, names);
     Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
     rights = new RightsWatch(beside, names, gates, receipts);
+    loggedCopies = new LoggedCopies(beside);
     Messages messages =
-        new Messages(names, secrets, secretWatch, marks, receipts, guard, publications);
+        new Messages(
+            names, secrets, secretWatch, marks, receipts, loggedCopies, guard, publications);
     undecoded =
         new UndecodedCommits(
             beside,
             new SlotCopies(connect, names),
-            new MessageCopies(connect, names, receipts),
+            new MessageCopies(connect, names, receipts, loggedCopies),
             names,
             gates,
             options,
@@ -272,9 +275,10 @@ public final class PostgresTail implements LogTail {
 
   @Override
   public void confirm(long pos) {
-    if (pos > confirmed) {
-      confirmed = pos;
-      stream.confirm(pos);
+    long allowed = loggedCopies.limit(pos);
+    if (allowed > confirmed) {
+      confirmed = allowed;
+      stream.confirm(allowed);
     }
   }
 

@@ -98,6 +98,9 @@ final class UndecodedCommits {
     LongPredicate failsFirst =
         pos -> pos < endPos && fails(streams.reopen(pos, Notices.WARNING), endPos);
     long next = exact.orElseGet(() -> search(failed.pos(), INTO_COMMIT_BYTES, failsFirst));
+    if (exact.isEmpty()) {
+      messageCopies.logged().forget();
+    }
     Optional<List<MessageCopies.Commit>> copied =
         messageCopies.of(failed.pos(), next, pos -> streams.reopen(pos, Notices.DEBUG2));
     if (copied.isEmpty() && couldUnseenDdlLeak()) {

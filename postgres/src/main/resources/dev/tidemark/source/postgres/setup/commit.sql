@@ -108,7 +108,9 @@ BEGIN
     IF current_setting('transaction_read_only')::boolean THEN
       shown := set_config('@name@.pass', encode(NEW.pass, 'hex'), true);
     END IF;
+    PERFORM @name@.log_copy(decode('01', 'hex') || 'Y') WHERE shown IS NOT NULL AND @name@.needs_pass(NEW.task);
     PERFORM @name@.carry_out(NEW.task, NEW.ids, NEW.some_ids);
+    PERFORM @name@.log_copy(decode('01', 'hex') || 'Z') WHERE shown IS NOT NULL AND @name@.needs_pass(NEW.task);
     PERFORM set_config('@name@.pass', '', true);
   END IF;
   -- Without this, the copies of the transaction's messages do not count as complete.

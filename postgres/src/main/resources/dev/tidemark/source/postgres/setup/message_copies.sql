@@ -53,6 +53,14 @@ BEGIN
   PERFORM lo_close(file);
 END $$;
 
+-- A transaction that has turned read-only can write only to the log. This message is no part of it, so the server
+-- sends it whatever becomes of the transaction. It has the pass of commit.sql. See LoggedCopies.java.
+CREATE OR REPLACE FUNCTION @name@.log_copy(body bytea) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_logical_emit_message(false, '@name@$copy',
+    decode(current_setting('@name@.pass'), 'hex') || int8send(pg_current_xact_id()::text::bigint) || body);
+END $$;
+
 CREATE OR REPLACE FUNCTION @name@.make_copies_objects() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   LOCK @name@.tidemark_turn IN EXCLUSIVE MODE;

@@ -125,7 +125,9 @@ DECLARE
   logged pg_lsn;
 BEGIN
   IF receipted AND current_setting('transaction_read_only')::boolean AND current_setting('@name@.pass', true) <> '' THEN
-    RETURN pg_logical_emit_message(true, '@name@', decode(current_setting('@name@.pass'), 'hex') || body);
+    logged := pg_logical_emit_message(true, '@name@', decode(current_setting('@name@.pass'), 'hex') || body);
+    PERFORM @name@.log_copy(body);
+    RETURN logged;
   ELSIF receipted AND @name@.secret_is_locked() THEN
     unsigned := @name@.ledger() IS NOT NULL;
   END IF;
