@@ -113,7 +113,7 @@ It accepted a case if no fix can close all of it, though one might narrow it. It
 | A right returns with a membership | Accepted | As before, and it now has its test. |
 | The application copies excluded values into an included table | Accepted | It can read them and insert them, which the log shows as any other insert. That is no gap, so nothing can be announced. |
 
-[Copies of the messages](message-copies.md) have since closed the two cases of lost DDL. Without `pg_read_all_stats` and a free slot, the relay now [stops rather than search](bugs/undecodable-commit-took-later-ones.md).
+[Copies of the messages](message-copies.md) have since closed the two cases of lost DDL. [Groups](unsendable-rows.md#groups) have closed the two cases beside an unsendable change. Without `pg_read_all_stats` and a free slot, the relay now [stops rather than search](bugs/undecodable-commit-took-later-ones.md).
 
 Two corners of [a short membership](bugs/short-membership-went-unseen.md) had no argument and no entry. They have since been fixed.
 

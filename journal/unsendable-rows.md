@@ -25,6 +25,20 @@ The code calls such a publication a single.
 
 The server describes a table before its first row, so the failing table is among those described. Trials split that set. With one described table there are three trials, and then the reading that counts.
 
+## Groups
+
+Two kinds of table could not go by their singles. A review proposed several readings for both, but those only spread the harm. Each now also joins a publication that it shares with others, in the statement that makes its single.
+
+| tables | the trouble | the group |
+|---|---|---|
+| On 18, those of a large migration | The server warns of each name that it lacks yet, again after each new table. That was 8 MB of its log for 200 tables, and grows with the square. Readings of 200 names each would give the same sum. | A migration makes one for every 64 tables after its first 64, so it locks nobody out. A stream names it in place of its singles. |
+| On 14, partitions | Given several names, the server can forget which of them had a partition, if any publication changes at that moment. A reading for each of 2,000 partitions could take over an hour. | The set-up makes 64, and a partition's id picks one. A trial by one group's name counts the changes of all its partitions. |
+
+- **A group changes no outcome.** One that fails by itself is replaced by its singles, so the rows are still those of every single that passes alone. A group that has been touched is not used.
+- **On 14 the reading that counts has several names, and is checked.** The fault can only leave changes out. So the reading is delivered only if it has each partition's count, and is repeated otherwise. It names only partitions that have changes. To merge the single-name readings would have put excluded values on the node's disk.
+
+With 2,000 tables of which two fail, `SendableTablesTest` needs at most 64 names in a trial on 18, and 160 trials on 14. Publications that change without a pause can keep a reading on 14 from ever passing, which holds output up and loses nothing.
+
 ## What it costs
 
 The backend's CPU in ms, on PostgreSQL 17 on a busy machine. "Before" lacks the [reserve](bugs/over-32-migrations-cost-a-gap.md) too. The runs at 1,000 tables alternated, three of each. Those at 20,000 were one each.
@@ -45,12 +59,9 @@ In a transaction with an unsendable row, the mark is repeated after each DDL mes
 
 ## What is left
 
-These tables get the gap and a repair too. `SourceLimitsIT` shows all but the third ending exact, and `UnsendableRowsIT` has that one's gap.
-[A check](limits.md#the-second-check) accepted the first and the last as limits. The other two are open bugs.
+These tables get the gap and a repair too, and `SourceLimitsIT` shows them ending exact. [A check](limits.md#the-second-check) accepted both as limits.
 
 | table | why |
 |---|---|
 | Before 18, one that was published after the transaction began | A stream ends at the transaction's first change if it names a younger publication, and cannot start inside a transaction. Singles that were made beforehand would serve some, but one transaction can make any number of tables. |
-| On 14, a partition | Given several names, 14 [can leave a partition's changes out](../postgres/src/main/resources/dev/tidemark/source/postgres/setup/spares.sql) with no sign. A reading for each partition would be safe, but would stop all tables for a time that grows with their number. This is ruled out by its harm, and not by logic. |
-| On 18, those of a migration that published over 200 after the transaction's first change | The server logs a warning for each missing name whenever a publication is made. That was 8 MB a reading for 200 tables, and grows with the square. This too is ruled out by its harm. |
 | One that had no single at the time: after an upgrade or a restore, or while the administrator lacks `CREATE` on the database | The decoder goes by the catalog of that time. The script cannot add them all, as it would have to lock every table at once. |

@@ -138,13 +138,15 @@ class SourceLimitsIT {
     server.execute("CREATE TABLE u (n int)");
     awaitExact("u", _ -> true);
     LaneProgress before = lanes("u").getFirst();
+    long partitionSeq = lanes("t").getFirst().seq();
 
-    commitLostChanges(beginUnsendable("INSERT INTO u VALUES (3)"));
+    commitLostChanges(beginUnsendable("INSERT INTO u VALUES (3); INSERT INTO t VALUES (3)"));
 
     await("alerts", this::hasGapAtLostCommit);
     awaitExact("u", lane -> lane.seq() == before.seq() + 1);
     assertThat(lanes("u"))
         .allMatch(lane -> lane.gap() == null && lane.generation() == before.generation());
+    awaitExact("t", lane -> lane.seq() == partitionSeq + 1 && lane.gap() == null);
   }
 
   @Test
@@ -174,15 +176,6 @@ class SourceLimitsIT {
     rig.startNodes();
 
     awaitGapAndExact("u");
-  }
-
-  @Test
-  void onVersion14AChangeThatCannotBeSentCostsPartitionsAGap() throws SQLException {
-    assumeTrue(server.majorVersion() == 14);
-
-    commitLostChanges(beginUnsendable("INSERT INTO t VALUES (3)"));
-
-    awaitGapAndExact("t");
   }
 
   @Test

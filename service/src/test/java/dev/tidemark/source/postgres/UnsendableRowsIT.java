@@ -200,21 +200,27 @@ class UnsendableRowsIT {
         "CREATE PUBLICATION other");
     database.events();
     TestDatabase.Client busy = database.client().execute("SET synchronous_commit = off");
+    CompletableFuture<Void> read = new CompletableFuture<>();
     CompletableFuture<Void> changes =
-        CompletableFuture.runAsync(() ->
+        CompletableFuture.runAsync(() -> {
+          // Bursts that spoil most readings, with pauses in which one gets through.
+          for (int n = 1; !read.isDone(); n++) {
             busy.execute(
-                """
-                DO $$ BEGIN FOR n IN 1..1500 LOOP
-                  ALTER PUBLICATION other ADD TABLE a; COMMIT;
-                  ALTER PUBLICATION other DROP TABLE a; COMMIT;
-                END LOOP; END $$
-                """));
+                "ALTER PUBLICATION other ADD TABLE a",
+                "ALTER PUBLICATION other DROP TABLE a",
+                "SELECT pg_sleep(%s)".formatted(n % 100 == 0 ? 1 : 0.01));
+          }
+        });
 
-    commit(
-        "INSERT INTO whole SELECT 'x', generate_series(0, 128)",
-        "UPDATE p7 SET c = convert_from('\\xfefe', 'EUC_JP')",
-        good("b"));
-    changes.join();
+    try {
+      commit(
+          "INSERT INTO whole SELECT 'x', generate_series(0, 128)",
+          "UPDATE p7 SET c = convert_from('\\xfefe', 'EUC_JP')",
+          good("b"));
+    } finally {
+      read.complete(null);
+      changes.join();
+    }
 
     assertThat(changed()).hasSize(129).doesNotContain("p7").startsWith("p0").endsWith("p128", "b");
     assertThat(withGaps("p0", "p7", "p8", "p71", "p129", "b")).containsExactly("p7");
