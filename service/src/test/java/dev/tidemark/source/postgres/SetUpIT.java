@@ -144,7 +144,7 @@ class SetUpIT {
     String untouched = inventory(database);
     database.capture("t");
     List<String> listed = database.source().admin().destroy(false);
-    assertThat(listed).hasSize(15);
+    assertThat(listed).hasSize(17);
 
     assertThat(database.source().admin().destroy(true)).isEqualTo(listed);
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
@@ -280,6 +281,7 @@ class UndecodableLogIT {
 
   @Test
   void aSecondUndecodableCommitWaitsForStatisticsOrAFreeSlot() throws IOException {
+    assumeTrue(SERVER.majorVersion() >= 15);
     Source source = withoutStatistics();
     List<String> expected = commitBetweenUndecodableOnes(3);
     Client others = takeAllSlotsBut(0);

@@ -41,9 +41,10 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.number_at(bytes bytea, place int) RETURNS bigint
 LANGUAGE sql IMMUTABLE AS $$ SELECT ('x' || encode(substr(bytes, place + 1, 8), 'hex'))::bit(64)::bigint $$;
 
--- As nextval(), which would change what lastval() gives the application. Any user can take an advisory
+-- As so many calls of nextval(), which would change what lastval() gives the application. Any user can take an advisory
 -- lock, so it does without after a moment.
-CREATE OR REPLACE FUNCTION @name@.next_serial(counter regclass) RETURNS bigint LANGUAGE plpgsql SET jit = off AS $$
+CREATE OR REPLACE FUNCTION @name@.next_serials(counter regclass, wanted int) RETURNS bigint[]
+LANGUAGE plpgsql SET jit = off AS $$
 DECLARE
   serial bigint;
 BEGIN
@@ -52,12 +53,12 @@ BEGIN
   FOR nap IN 1..50 LOOP
     -- No cancel comes in the middle of one expression, so the lock cannot be left behind.
     serial := CASE WHEN NOT pg_try_advisory_lock(hashtext('@name@'), 2) THEN NULL
-                   ELSE setval(counter, coalesce(pg_sequence_last_value(counter), 0) + 1)
+                   ELSE setval(counter, coalesce(pg_sequence_last_value(counter), 0) + wanted)
                      * pg_advisory_unlock(hashtext('@name@'), 2)::int END;
     EXIT WHEN serial IS NOT NULL;
     PERFORM pg_sleep(0.001);
   END LOOP;
-  RETURN coalesce(serial, nextval(counter));
+  RETURN ARRAY(SELECT coalesce(serial - wanted + n, nextval(counter)) FROM generate_series(1, wanted) n);
 END $$;
 
 -- The caller has a lock on the table of receipts, which keeps pack_ledger() away until it commits.
@@ -67,7 +68,7 @@ DECLARE
   later bigint;
 BEGIN
   IF ledger.file IS NOT NULL THEN
-    later := @name@.next_serial('@name@.ledger_serial') - ledger.serial;
+    later := (@name@.next_serials('@name@.ledger_serial', 1))[1] - ledger.serial;
     -- A job that sets every sequence must neither fail DDL nor make the object huge.
     IF later BETWEEN 1 AND 10000000 THEN
       PERFORM lo_lseek64(ledger.file, (ledger.length / 2048 + later) * 2048, 0);

@@ -31,12 +31,14 @@ CREATE OR REPLACE FUNCTION @name@.copy_message(pos pg_lsn, body bytea) RETURNS v
 DECLARE
   header CONSTANT bytea := int8send(@name@.home()) || int8send((pos - '0/0')::bigint)
     || int8send(pg_current_xact_id()::text::bigint) || int8send((extract(epoch FROM clock_timestamp()) * 1000000)::bigint);
+  pages CONSTANT bigint[] := CASE WHEN to_regclass('@name@.copies_page') IS NOT NULL
+    THEN @name@.next_serials(to_regclass('@name@.copies_page'), (length(body) + 1999) / 2000) END;
   page bigint;
   side bigint;
   file int;
 BEGIN
   FOR place IN 0..length(body) - 1 BY 2000 LOOP
-    page := CASE WHEN to_regclass('@name@.copies_page') IS NOT NULL THEN @name@.next_serial('@name@.copies_page') END;
+    page := pages[place / 2000 + 1];
     IF file IS NULL OR side <> page >> 32 THEN
       PERFORM lo_close(file);
       side := page >> 32;
@@ -97,7 +99,7 @@ BEGIN
   IF lo_lseek64(file, 0, 2) > 0 THEN
     PERFORM lo_truncate(file, 0);
   ELSIF last_page <> (1 - idle) << 32 THEN
-    -- The lock of next_serial(), which no cancel can leave behind.
+    -- The lock of next_serials(), which no cancel can leave behind.
     PERFORM CASE WHEN pg_try_advisory_lock(hashtext('@name@'), 2)
       THEN setval('@name@.copies_page', idle << 32)
         + setval('@name@.copies_turned', (pg_current_wal_insert_lsn() - '0/0')::bigint)
