@@ -11,13 +11,62 @@ The limit put at most 1 to 1.2 s down to the way and allowed 1 s more. So it gre
 A shard's planner still limits the chunks between their read and their commit in every lane. That limit stops the copy by itself when anything stalls. What changed is how it is steered.
 
 1. **The way is measured.** It is five times the steps of a commit that follow its records, which the shard's own backlog does not lengthen. A chunk's wait was 4 to 6 times those steps with nothing queued.
-2. **What a cut does not relieve is way too.** A slow journal, or a slow shard of a wide table, shows in no commit of the planner's shard. Once the allowance has fallen by three tenths, the two waits give a line, and its value at no chunks is the way.
+2. **What a cut does not relieve is way too.** A slow journal, or a slow shard of a wide table, shows in no commit of the planner's shard. If the allowance falls by three tenths and the wait by less than one, the two waits give a line, and its value at no chunks is the way.
 3. **The aim is the way plus `added_lag_ms`, and at most 3.4 s** by default. Other shards' queues look like way, so only a ceiling keeps them from building on each other.
 4. **The allowance moves to n times the aim over the wait,** where n is what was on its way beside that chunk. A wait grows at most in proportion to n, so that step cannot overshoot. A spike costs only its proportion, and an outage at most three quarters.
-5. **It doubles in each round while a whole `added_lag_ms` is unused,** however long the way.
-6. **Below one chunk it is a share of the time,** down to an eighth. That replaces the separate rule for rests.
+5. **Well below the aim it grows faster,** as on a long way that ratio is small. It doubles at most, and never takes a step that could bring the wait above four thirds of the aim.
+6. **Below one chunk it is a share of the time,** down to 512 KB in a round. That replaces the separate rule for rests.
 7. **A sender counts an encoded batch at its compressed size.** At half of its room the planner begins no reads. The other half is for chunks that have been begun and for live changes, so the merger seldom has to wait.
+8. **A survey and an empty read do not count** once they have finished. They filled a table's first round, which takes 3 s beside 4,000 topics.
 
 Nothing here changes what is emitted. The invariants are that the allowance never reaches zero, that no rest passes 16 s, and that a sender's count returns to zero.
 
 The rules for a shard that copies alone, and for the number of partitions, are gone. [long-way.md](long-way.md) has their history.
+
+## Shards of their own for giants
+With 16 shards or more, a table that holds two shards' share of the bytes gets that share to itself. The other tables keep an eighth, and at least four. Five giants in 64 shards get 11 each.
+Their changes then do not wait behind a giant's rows, a giant's commit writes to few brokers, and its chunk is staged in 11 parts. A giant still goes at the pace of the slowest broker that holds one of its lanes.
+
+It is not done with 8 shards. On three brokers, a shard with 4 partitions took 0.84 to 1.0 s for a commit, and its neighbours with about 140 took 0.78 to 1.03 s. Every write waits for a follower's fetch, which visits all partitions.
+So there it would halve the shards of both sides and shorten no commit. **Its gain on many machines was not measured by itself.**
+
+## What was tried
+| option | result |
+|---|---|
+| A fixed aim of 3.4 s | Not built. It needs no estimate of the way, but a copy would then add 3 s of lag where it now adds 1. |
+| Take the way from the least recent wait | Not built. A standing queue raises that too. |
+| All shards stop at one moment and measure the way | Not built. It is exact, and would allow any way. It needs messages between all planners, and costs seconds each time. |
+| Count a chunk only until it is stored, in wide tables too | Not needed. The allowance grows to cover the commit, and only the commit shows the slowest shard. The cap on it rose from 6 to 12 chunks for each reader. |
+| Grow by the room under the **worst** recent wait (the first version) | Waits scatter by a second, so the worst was always near the aim. Beside 4,000 topics the rate took 25 s to rise, and on 22 machines 140 s. In a model, the allowance had 19 chunks after 12 rounds, and now has over 64. |
+| Grow fourfold in a round | It helps only where rounds are short anyway. |
+| Cut from the chunks that were on their way when the late one was read | Later chunks share its commit. One wait just over the aim took the allowance from 21 to 11. The cut is now from halfway between those and the most since. |
+| Infer the way after every cut, however much it relieved | In the model, a Kafka that slowed to a quarter was taken for a longer way, and the wait stayed at 1 s for an aim of 0.35. |
+| Rest down to an eighth of the time, whatever the chunks' size | A simulated repair with chunks of a kilobyte did not end in time. Its waits were not for bytes. |
+| [Spread the reads over the round](pacing-spread-reads.patch) | A shard's turns carried 1 to 16 MB by turns, and evening them out should have lowered the worst lag. The runs below showed no gain. |
+| Batches of 2.6 MB before compression, so that a follower's fetch carries those of many partitions | Slower beside a slow broker, below. Writes still went in rounds then. |
+
+## Figures
+### Beside a slow broker, on 8 shared cores
+This is `copy-slow-broker rows=10000000 partitions=16`, one run each, before writes stopped going in rounds. Rates are thousands of rows/s in the last 21 to 27 s before the end. Only the first and third runs were checked, and were exact; a time limit ended the others' checks.
+
+| | rate | worst lag of the samples, s |
+|---|---|---|
+| The old limit | 185 | 2.4 |
+| The first version | 270 | 2.9 |
+| With the reads spread | 295 | 3.9 |
+| With smaller batches too | 215 | 4.5 |
+| With the reads spread, and no slow broker (`copy-distant`) | 345 | 3.4 |
+
+### The first version beside 4,000 topics, on 32 idle cores
+Three runs each, in turns. A limit of 150 s ended them all before their checks. The lag is the oldest shard's report, sampled every 5 s; it was 1.9 to 3.1 s before the copy began.
+
+| | best 22 s, thousands of rows/s | worst lag, s |
+|---|---|---|
+| The first version | 285, 395, 420 | 3.3, 3.8, 4.3 |
+| With the reads spread | 445, 335, 295 | 4.0, 3.4, 3.7 |
+
+## What is left
+- **Where changes take over 3.4 s without the copy, it still crawls.** A shard cannot tell that from the other shards' queue, so the lag comes first.
+- **Many shards beside a very slow Kafka still pass 5 s.** In a model of 64 shards and 32 MB/s, the first chunks wait 9.5 s, and later ones up to 6.8. A resting shard hears of the queue too seldom.
+  Staggering the first chunks would pass the marked test and leave that, so it was not done. It takes one allowance for the whole cluster.
+- A merger still stops if its sender fills up with chunks that planners on other nodes have begun.

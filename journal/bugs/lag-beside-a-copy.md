@@ -24,4 +24,6 @@ Putting up to 3 s down to the way let eight shards in the model queue for 4 s, a
 No change to one shard's limit can pass the marked tests. The first wants a shard to begin with no chunk. The second wants it to grow at a steady wait of 3 s, where `doesNotTakeTheQueueThatItStartsBehindForTheLengthOfTheWay` wants it to stay at one.
 Both need an allowance for the whole cluster.
 
-**Tests.** `InFlightLimitTest.manyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds` passes. `theFirstChunksOfManyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds` and `theLimitRecoversFromThreeSecondsOfLagThatTheCopyDoesNotCause` are marked as known issues. All are models of the brokers' queue.
+**Tests.** `InFlightLimitTest.manyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds` passes. `theFirstChunksOfManyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds` is marked as a known issue. Both are models of the brokers' queue.
+
+**Since then,** [the limit measures the way](../pacing.md), and a wait of 3 s that the copy does not cause no longer makes it crawl.

@@ -10,6 +10,7 @@ import dev.tidemark.copy.task.Message;
 import dev.tidemark.copy.task.Task;
 import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.copy.task.Work;
+import dev.tidemark.merge.shard.SenderLoad;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -48,10 +49,38 @@ class GiantTableTest implements Mailbox {
     plan(1_000_000);
   }
 
-  private void plan(long chunks) {
+  @Test
+  void noReadBeginsWhileTheSenderIsFilling() {
+    Planner planner = planner(1_000);
+    planner.observe(new SenderLoad(0, true));
+    planner.plan(List.of(copy), copy.pos, copy.pos, 0);
+    assertThat(tasks).isEmpty();
+
+    planner.observe(SenderLoad.NONE);
+    planner.plan(List.of(copy), copy.pos, copy.pos, 20);
+    assertThat(tasks).isNotEmpty();
+  }
+
+  @Test
+  void aSurveyAndAnEmptyReadThatKafkaHasYetToStoreLeaveTheAllowanceFree() {
+    Planner planner = planner(1_000);
+    long storedPos = copy.pos;
+    for (long now = 0; now <= 40; now += 20) {
+      planner.plan(List.of(copy), copy.pos, storedPos, now);
+      assertThat(tasks).isNotEmpty();
+      planner.deliver(
+          "node", new Message.Report(now, tasks.stream().map(task -> run(task, 1_000)).toList()));
+      tasks.clear();
+    }
+  }
+
+  private Planner planner(long chunks) {
     copy.estimatedBytes = chunks * CHUNK_BYTES;
-    Planner planner =
-        new Planner(0, this, copy, new Crew(List.of(), Path.of("")), random, CHUNK_BYTES, 400);
+    return new Planner(0, this, copy, new Crew(List.of(), Path.of("")), random, CHUNK_BYTES, 400);
+  }
+
+  private void plan(long chunks) {
+    Planner planner = planner(chunks);
     long planNanos = 0;
     long reads = 0;
     int largestState = 0;
