@@ -48,6 +48,7 @@ public final class KafkaCatalog implements Catalog {
   private final Topics topics;
   private final CatalogReader reader;
   private final CatalogLog log;
+  private final CatalogLock lock;
 
   /** The last fold that was found to have every table that other topics tell of. */
   private @Nullable CatalogState compared;
@@ -56,27 +57,28 @@ public final class KafkaCatalog implements Catalog {
     this.topics = topics;
     reader = new CatalogReader(brokerClients, topics);
     log = new CatalogLog(brokerClients, topics, reader);
+    lock = new CatalogLock(log::catchUp);
   }
 
   @Override
-  public synchronized Optional<Binding> binding() {
-    return log.catchUp().binding();
+  public Optional<Binding> binding() {
+    return lock.read(() -> reader.state().binding());
   }
 
   @Override
-  public synchronized Binding bind(Binding wanted) {
-    log.catchUp();
-    // Also if it changes nothing: a deposed leader still answers reads, but can take no write.
-    log.append(new CatalogRecord(wanted, List.of(), Map.of(), null, null));
-    return reader.state().binding().orElseThrow();
+  public Binding bind(Binding wanted) {
+    return lock.get(() -> {
+      log.catchUp();
+      // Also if it changes nothing: a deposed leader still answers reads, but can take no write.
+      log.append(new CatalogRecord(wanted, List.of(), Map.of(), null, null));
+      return reader.state().binding().orElseThrow();
+    });
   }
 
   @Override
   public Binding bind(Binding last, Binding next, List<TableRecord> records) {
     write(records, record -> record.between(last, next));
-    synchronized (this) {
-      return reader.state().binding().orElseThrow();
-    }
+    return lock.get(() -> reader.state().binding().orElseThrow());
   }
 
   @Override
@@ -92,17 +94,19 @@ public final class KafkaCatalog implements Catalog {
     return known != null ? known : findMarkKey();
   }
 
-  private synchronized MarkKey findMarkKey() {
-    MarkKey found;
-    while ((found = log.catchUp().markKey()) == null) {
-      log.append(new CatalogRecord(null, List.of(), Map.of(), null, null).with(MarkKey.random()));
-    }
-    return found;
+  private MarkKey findMarkKey() {
+    return lock.get(() -> {
+      MarkKey found;
+      while ((found = log.catchUp().markKey()) == null) {
+        log.append(new CatalogRecord(null, List.of(), Map.of(), null, null).with(MarkKey.random()));
+      }
+      return found;
+    });
   }
 
   @Override
-  public synchronized Map<TableName, TableRecord> tables() {
-    return log.catchUp().tables();
+  public Map<TableName, TableRecord> tables() {
+    return lock.read(() -> reader.state().tables());
   }
 
   @Override
@@ -111,9 +115,7 @@ public final class KafkaCatalog implements Catalog {
         records.stream().gather(Gatherers.windowFixed(TABLES_PER_RECORD)).toList()) {
       write(some, UnaryOperator.identity());
     }
-    synchronized (this) {
-      return reader.state().tables();
-    }
+    return lock.get(() -> reader.state().tables());
   }
 
   private void write(List<TableRecord> records, UnaryOperator<CatalogRecord> amend) {
@@ -128,76 +130,86 @@ public final class KafkaCatalog implements Catalog {
    * recorded for other processes.
    */
   public void compareWithOutput() {
-    CatalogState before;
-    Optional<String> leadership;
-    synchronized (this) {
-      before = reader.state();
-      leadership = log.leadership();
-      if (leadership.filter(before::wasComparedUnder).isPresent()) {
-        compared = before;
-        return;
-      }
+    record Look(CatalogState state, Optional<String> leadership, boolean wasCompared) {}
+    Look before =
+        lock.get(() -> {
+          CatalogState state = reader.state();
+          Optional<String> leadership = log.leadership();
+          boolean wasCompared = leadership.filter(state::wasComparedUnder).isPresent();
+          compared = wasCompared ? state : compared;
+          return new Look(state, leadership, wasCompared);
+        });
+    if (before.wasCompared()) {
+      return;
     }
     Set<TableName> started = CatalogRecovery.startedTables(topics);
-    synchronized (this) {
+    lock.run(() -> {
       log.catchUp();
       log.require(() -> started.stream().allMatch(reader.state()::mayKnow), reader.epoch());
-      leadership.map(CatalogRecord::ofComparison).ifPresent(log::append);
-      compared = before;
-    }
+      before.leadership().map(CatalogRecord::ofComparison).ifPresent(log::append);
+      compared = before.state();
+    });
   }
 
   /** False if a table is new, and the log has not been compared since it was last read anew. */
-  private synchronized boolean writeIfCompared(
-      List<TableRecord> records, UnaryOperator<CatalogRecord> amend) {
-    CatalogState state = log.catchUp();
-    if (!state.equals(compared) && !records.stream().allMatch(one -> state.isPlaced(one.name()))) {
-      return false;
-    }
-    log.append(
-        amend.apply(
-            DroppedTables.namesakes(topics, state, records, reader.basis())
-                .orElseGet(
-                    () -> new CatalogRecord(null, records, Map.of(), reader.basis(), null))));
-    return true;
+  private boolean writeIfCompared(List<TableRecord> records, UnaryOperator<CatalogRecord> amend) {
+    return lock.get(() -> {
+      CatalogState state = log.catchUp();
+      if (!state.equals(compared)
+          && !records.stream().allMatch(one -> state.isPlaced(one.name()))) {
+        return false;
+      }
+      log.append(
+          amend.apply(
+              DroppedTables.namesakes(topics, state, records, reader.basis())
+                  .orElseGet(
+                      () -> new CatalogRecord(null, records, Map.of(), reader.basis(), null))));
+      return true;
+    });
   }
 
   @Override
-  public synchronized Set<KeyedTopic> keyedTopics() {
-    return log.catchUp().keyedTopics();
+  public Set<KeyedTopic> keyedTopics() {
+    return lock.read(() -> reader.state().keyedTopics());
   }
 
   @Override
-  public synchronized List<List<TableName>> formerNames() {
-    return log.catchUp().formerNames();
+  public List<List<TableName>> formerNames() {
+    return lock.read(() -> reader.state().formerNames());
   }
 
   @Override
-  public synchronized List<GateHistory> gates() {
-    return log.catchUp().gates.gates();
+  public List<GateHistory> gates() {
+    return lock.read(() -> reader.state().gates.gates());
   }
 
   @Override
-  public synchronized boolean reviseGates(List<GateHistory> records) {
-    log.catchUp();
-    for (List<GateHistory> some :
-        records.stream().gather(Gatherers.windowFixed(GATES_PER_RECORD)).toList()) {
-      log.append(CatalogRecord.ofGates(some));
-    }
-    return records.stream().allMatch(reader.state().gates::has);
+  public boolean reviseGates(List<GateHistory> records) {
+    return lock.get(() -> {
+      log.catchUp();
+      for (List<GateHistory> some :
+          records.stream().gather(Gatherers.windowFixed(GATES_PER_RECORD)).toList()) {
+        log.append(CatalogRecord.ofGates(some));
+      }
+      return records.stream().allMatch(reader.state().gates::has);
+    });
   }
 
   @Override
-  public synchronized void archive(Set<Tombstone> forgotten) {
-    log.catchUp().snapshot(forgotten, reader.basis()).ifPresent(log::append);
-    log.trim();
+  public void archive(Set<Tombstone> forgotten) {
+    lock.run(() -> {
+      log.catchUp().snapshot(forgotten, reader.basis()).ifPresent(log::append);
+      log.trim();
+    });
   }
 
   @Override
-  public synchronized Map<TableName, Tombstone> allTombstones() {
-    Map<TableName, Tombstone> all = new HashMap<>(tombstones());
-    all.putAll(archived());
-    return all;
+  public Map<TableName, Tombstone> allTombstones() {
+    return lock.get(() -> {
+      Map<TableName, Tombstone> all = new HashMap<>(tombstones());
+      all.putAll(archived());
+      return all;
+    });
   }
 
   @Override
@@ -209,75 +221,83 @@ public final class KafkaCatalog implements Catalog {
   }
 
   /** Those that it holds no longer. */
-  synchronized Map<TableName, Tombstone> archived() {
-    return log.catchUp().hasArchive()
-        ? DroppedTables.read(topics, table -> reader.state().mayBeArchived(table.table()))
-        : Map.of();
+  Map<TableName, Tombstone> archived() {
+    return lock.get(() ->
+        log.catchUp().hasArchive()
+            ? DroppedTables.read(topics, table -> reader.state().mayBeArchived(table.table()))
+            : Map.of());
   }
 
   @Override
-  public synchronized long reach() {
-    log.catchUp();
-    return reader.reach();
+  public long reach() {
+    return lock.read(reader::reach);
   }
 
   @Override
-  public synchronized void expect(long reach) {
-    log.expect(reach);
-    log.catchUp();
+  public void expect(long reach) {
+    lock.run(() -> {
+      log.expect(reach);
+      log.catchUp();
+    });
   }
 
   /** The {@code LayoutDigest}s of the configs with which nodes have started. */
-  public synchronized Set<String> configs() {
-    return log.catchUp().configs();
+  public Set<String> configs() {
+    return lock.read(() -> reader.state().configs());
   }
 
-  public synchronized void addConfig(String digest) {
-    if (!configs().contains(digest)) {
-      log.append(CatalogRecord.ofConfig(digest));
-    }
+  public void addConfig(String digest) {
+    lock.run(() -> {
+      if (!configs().contains(digest)) {
+        log.append(CatalogRecord.ofConfig(digest));
+      }
+    });
   }
 
   /** The ids of the topics that the pipeline may have written to; zero where it is not known. */
-  synchronized Map<String, Uuid> ownedTopics() {
-    return log.catchUp().ownedTopics();
+  Map<String, Uuid> ownedTopics() {
+    return lock.read(() -> reader.state().ownedTopics());
   }
 
-  synchronized void recordOwned(Map<String, Uuid> ids) {
-    Map<String, Uuid> known = reader.state().ownedTopics();
-    ids.entrySet().stream()
-        .filter(id -> !id.getValue().equals(known.get(id.getKey())))
-        .gather(Gatherers.windowFixed(TABLES_PER_RECORD))
-        .toList()
-        .forEach(some -> {
-          Map<String, String> texts = new TreeMap<>();
-          some.forEach(id -> texts.put(id.getKey(), id.getValue().toString()));
-          log.catchUp();
-          log.append(new CatalogRecord(null, List.of(), texts, null, null));
-        });
+  void recordOwned(Map<String, Uuid> ids) {
+    lock.run(() -> {
+      Map<String, Uuid> known = reader.state().ownedTopics();
+      ids.entrySet().stream()
+          .filter(id -> !id.getValue().equals(known.get(id.getKey())))
+          .gather(Gatherers.windowFixed(TABLES_PER_RECORD))
+          .toList()
+          .forEach(some -> {
+            Map<String, String> texts = new TreeMap<>();
+            some.forEach(id -> texts.put(id.getKey(), id.getValue().toString()));
+            log.catchUp();
+            log.append(new CatalogRecord(null, List.of(), texts, null, null));
+          });
+    });
   }
 
   /** Whether records have been deleted, and {@link #restore} has yet to make up for them. */
-  public synchronized boolean isLost() {
-    return log.isLost();
+  public boolean isLost() {
+    return lock.get(log::isLost);
   }
 
-  public synchronized boolean hasGoneBack() {
-    return log.hasGoneBack();
+  public boolean hasGoneBack() {
+    return lock.get(log::hasGoneBack);
   }
 
   /** Routes may be missing, so every table has to start again, in a new epoch. */
-  synchronized void restore(
+  void restore(
       Binding next, List<Placement> salvaged, List<Tombstone> dead, List<Placement> eventsTopics) {
-    if (!isLost()) {
-      throw new PipelineException("another command has rebuilt the catalog meanwhile");
-    }
-    List<TableRecord> tables =
-        CatalogRecovery.salvage(reader.state().tables(), salvaged, dead, eventsTopics);
+    lock.run(() -> {
+      if (!isLost()) {
+        throw new PipelineException("another command has rebuilt the catalog meanwhile");
+      }
+      List<TableRecord> tables =
+          CatalogRecovery.salvage(reader.state().tables(), salvaged, dead, eventsTopics);
 
-    // Some nodes may remember a key that others can no longer read.
-    log.append(
-        new CatalogRecord(next.above(log.highestEpoch()), tables, null, null, null)
-            .with(MarkKey.random()));
+      // Some nodes may remember a key that others can no longer read.
+      log.append(
+          new CatalogRecord(next.above(log.highestEpoch()), tables, null, null, null)
+              .with(MarkKey.random()));
+    });
   }
 }
