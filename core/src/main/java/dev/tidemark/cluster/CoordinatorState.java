@@ -21,7 +21,7 @@ public final class CoordinatorState {
   private volatile int readingCommands;
   private final Map<String, Long> brakes = new ConcurrentHashMap<>();
   private volatile long brakeOnAll;
-  private volatile boolean writersBehind;
+  private volatile PublishingPace publishingPace = PublishingPace.NO_WRITERS;
 
   private volatile Map<String, Long> readBytesPerSecond = Map.of();
   private volatile long tablesStepMillis = Long.MAX_VALUE;
@@ -111,13 +111,12 @@ public final class CoordinatorState {
     brakeOnAll = bytesPerSecond;
   }
 
-  /** Whether the application's writes take twice as long as usual just now. */
-  public boolean writersBehind() {
-    return writersBehind;
+  public PublishingPace publishingPace() {
+    return publishingPace;
   }
 
-  public void setWritersBehind(boolean behind) {
-    writersBehind = behind;
+  public void setPublishingPace(PublishingPace pace) {
+    publishingPace = pace;
   }
 
   /** When the present pass over the tables began, or {@code Long.MAX_VALUE} between passes. */

@@ -10,6 +10,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.gate.Occasion;
 import dev.tidemark.source.gate.TableColumns;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -36,6 +37,14 @@ public interface Session extends AutoCloseable {
    * logged, the log says so here, as a refusal, which ends any copy that counted on them.
    */
   List<Description> capture(List<TableName> tables);
+
+  /**
+   * As above. A source that takes many steps for this, each of which costs its writers some time,
+   * calls {@code rest} between them with the time of the last.
+   */
+  default List<Description> capture(List<TableName> tables, Consumer<Duration> rest) {
+    return capture(tables);
+  }
 
   /**
    * The shapes that those of these relations which can be captured, if only once published, have

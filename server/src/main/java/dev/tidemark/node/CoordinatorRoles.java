@@ -15,7 +15,6 @@ import dev.tidemark.cluster.coordinator.tables.FirstSight;
 import dev.tidemark.cluster.coordinator.tables.ReleaseRepeater;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.config.Config;
-import dev.tidemark.failure.Polling;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.relay.WrongSourceException;
 import dev.tidemark.kafka.KafkaTableTopics;
@@ -30,12 +29,11 @@ import dev.tidemark.source.StandbyWatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** The coordinator's duties in one term, as roles for workers. */
 final class CoordinatorRoles {
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
-
   private final String self;
   private final Config config;
   private final Pipeline pipeline;
@@ -143,7 +141,7 @@ final class CoordinatorRoles {
               firstSight.step(nowMillis);
               connectionSizer.step(session, nowMillis);
               if (firstShards.allow(shards, session, nowMillis)) {
-                keeper.step(nowMillis, this::awaitWriters);
+                keeper.step(nowMillis, this::restFromPublishing);
               }
             } finally {
               coordinatorState.setTablesStepMillis(Long.MAX_VALUE);
@@ -167,10 +165,8 @@ final class CoordinatorRoles {
     }
   }
 
-  /** Each table that is published costs every writer some time, which busy ones cannot spare. */
-  private void awaitWriters() {
-    Duration nap = Duration.ofMillis(SourceGuard.INTERVAL_MILLIS);
-    Polling.until(LONGEST_WAIT, nap, () -> !coordinatorState.writersBehind());
+  private void restFromPublishing(Duration step) {
+    LockSupport.parkNanos(coordinatorState.publishingPace().restAfter(step).toNanos());
   }
 
   /** Nothing is created in a database that the pipeline does not belong to. */

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator;
 
+import dev.tidemark.cluster.PublishingPace;
 import java.util.DoubleSummaryStatistics;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,6 +123,13 @@ public final class Brake {
       strain.doubtUsual();
       staleMillis = nowMillis + SETTLE_MILLIS;
     }
+  }
+
+  PublishingPace publishingPace(long nowMillis) {
+    if (!besideWriters(nowMillis)) {
+      return PublishingPace.NO_WRITERS;
+    }
+    return strain.writersBehind() ? PublishingPace.WRITERS_BEHIND : PublishingPace.BESIDE_WRITERS;
   }
 
   private boolean besideWriters(long nowMillis) {

@@ -71,7 +71,7 @@ public final class SourceGuard implements AutoCloseable {
       brake.makeRoom(nowMillis);
     }
     applyBrake(nowMillis);
-    coordinatorState.setWritersBehind(strain.writersBehind());
+    coordinatorState.setPublishingPace(brake.publishingPace(nowMillis));
     beating |= coordinatorState.cleared() && coordinatorState.prepared();
     if (beating && nowMillis >= nextBeatMillis) {
       nextBeatMillis = nowMillis + Heartbeats.INTERVAL_MILLIS;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Protection.Writing;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -226,6 +227,24 @@ class BrakeTest {
     writeMillis = rate -> nowMillis % 20_000 < 1500 ? 9 : 2 + Math.min(0.9, rate / 500);
     copy(150);
     assertThat(mean(copy(150))).isLessThan(200);
+  }
+
+  @RepeatedTest(SEEDS)
+  void publishingRestsOnlyBesideWritersAndLongerWhileTheyAreBehind() {
+    Duration step = Duration.ofMillis(10);
+    rest(5);
+    assertThat(brake.publishingPace(nowMillis).restAfter(step)).isZero();
+
+    strain = new Strain(10);
+    brake = new Brake("db", strain);
+    writeMillis = _ -> 2;
+    rest(5);
+    assertThat(brake.publishingPace(nowMillis).restAfter(step)).hasMillis(20);
+
+    writeMillis = _ -> 7;
+    rest(1);
+    assertThat(brake.publishingPace(nowMillis).restAfter(step)).hasMillis(60);
+    assertThat(brake.publishingPace(nowMillis).restAfter(Duration.ofHours(1))).hasMillis(240);
   }
 
   @RepeatedTest(SEEDS)

@@ -33,6 +33,7 @@ import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.RoleLimit;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.standby.StandbyReads;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -114,8 +115,12 @@ final class PostgresSession implements Session {
 
   @Override
   public List<Description> capture(List<TableName> tables) {
+    return capture(tables, _ -> {});
+  }
 
-    return new Publication(database, installation, options).capture(tables);
+  @Override
+  public List<Description> capture(List<TableName> tables, Consumer<Duration> rest) {
+    return new Publication(database, installation, options).capture(tables, rest);
   }
 
   @Override

@@ -7,7 +7,9 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,11 +26,7 @@ class PublishingIT {
 
   @BeforeEach
   void createTables() {
-    for (TableName table : TABLES) {
-      database.execute(
-          "CREATE TABLE %1$s (id int); ALTER TABLE %1$s REPLICA IDENTITY FULL"
-              .formatted(Names.quote(table)));
-    }
+    TABLES.forEach(this::create);
   }
 
   @Test
@@ -62,6 +60,29 @@ class PublishingIT {
       assertThat(captured()).hasSize(3).doesNotContain(TABLES.get(1));
     }
     assertThat(captured()).isEqualTo(TABLES);
+  }
+
+  @Test
+  void theCallerMayRestBetweenCommitsWhileNoLockIsHeld() {
+    List<TableName> many =
+        IntStream.range(0, 12).mapToObj(index -> new TableName("public", "t" + index)).toList();
+    many.forEach(this::create);
+    String publishedAndLocked =
+        """
+        SELECT (SELECT count(*) FROM @name@.singles()) || ' ' || count(*)
+        FROM pg_locks JOIN pg_class c ON c.oid = relation WHERE relnamespace = 'public'::regnamespace
+        """;
+    List<String> seen = new ArrayList<>();
+
+    assertThat(database.session().capture(many, _ -> seen.add(query(publishedAndLocked))))
+        .hasSize(12);
+    assertThat(seen).containsExactly("5 0", "10 0");
+  }
+
+  private void create(TableName table) {
+    database.execute(
+        "CREATE TABLE %1$s (id int); ALTER TABLE %1$s REPLICA IDENTITY FULL"
+            .formatted(Names.quote(table)));
   }
 
   private List<TableName> captured() {

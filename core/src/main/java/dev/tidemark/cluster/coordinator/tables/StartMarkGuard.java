@@ -81,7 +81,7 @@ final class StartMarkGuard {
     long pos = session.heartbeat();
     Logged logged = new Logged(pos, session.token().end());
     Map<TableName, Description> now =
-        describe(session, starts.stream().map(start -> start.placement().table()).toList());
+        byName(session.capture(starts.stream().map(start -> start.placement().table()).toList()));
     Token token = session.token();
     List<Decision> confirmed = new ArrayList<>();
     for (Decision decision : decisions) {
@@ -104,9 +104,9 @@ final class StartMarkGuard {
   }
 
   /** Leaves out the tables that no longer exist. */
-  static Map<TableName, Description> describe(Session session, List<TableName> tables) {
+  static Map<TableName, Description> byName(List<Description> described) {
     Map<TableName, Description> descriptions = new HashMap<>();
-    for (Description description : session.capture(tables)) {
+    for (Description description : described) {
       description.table().ifPresent(name -> descriptions.put(name, description));
     }
     return descriptions;

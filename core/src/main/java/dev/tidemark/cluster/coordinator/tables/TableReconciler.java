@@ -15,6 +15,7 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.SourceException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,11 +117,14 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   public void step(long nowMillis) {
-    step(nowMillis, () -> {});
+    step(nowMillis, _ -> {});
   }
 
-  /** If there are many tables to start, it calls {@code betweenBatches}, which may wait. */
-  public void step(long nowMillis, Runnable betweenBatches) {
+  /**
+   * If there are many tables to start, it calls {@code rest} as {@link Session#capture(List,
+   * Consumer)} does.
+   */
+  public void step(long nowMillis, Consumer<Duration> rest) {
     if (nowMillis < nextLookMillis) {
       return;
     }
@@ -173,7 +178,7 @@ public final class TableReconciler implements AutoCloseable {
     reserveEventsTopics();
     List<PendingTable> pending = pendingTables();
     pending.removeIf(table -> sight.isBehind(table.lanes()));
-    hear(inOrder(pending), binding, sight, betweenBatches, nowMillis);
+    hear(inOrder(pending), binding, sight, rest, nowMillis);
     fingerprintScanner.step(included.values());
     droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
   }
@@ -356,7 +361,7 @@ public final class TableReconciler implements AutoCloseable {
       List<PendingTable> pendingTables,
       Optional<Catalog.Binding> binding,
       CatalogSight sight,
-      Runnable betweenBatches,
+      Consumer<Duration> rest,
       long nowMillis) {
     // Until the journal has begun its epoch, mergers pass over the log. The source is told of that
     // beginning before any start, so a Kafka that goes back to before it cannot pass for new.
@@ -365,12 +370,9 @@ public final class TableReconciler implements AutoCloseable {
     }
     int to = pendingTables.size() > BATCH_TABLES ? FIRST_TABLES : BATCH_TABLES;
     for (int from = 0; from < pendingTables.size(); from = to, to += BATCH_TABLES) {
-      if (from > 0) {
-        betweenBatches.run();
-      }
       List<PendingTable> batch = pendingTables.subList(from, Math.min(pendingTables.size(), to));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
-      decisionWriter.file(choose(batch, sight, binding.get()), nowMillis);
+      decisionWriter.file(choose(batch, sight, binding.get(), rest), nowMillis);
       if (from == 0) {
         decisionWriter.finish(nowMillis);
       }
@@ -379,14 +381,18 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   private List<Decision> choose(
-      List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding) {
+      List<PendingTable> batch,
+      CatalogSight sight,
+      Catalog.Binding binding,
+      Consumer<Duration> rest) {
     ToldShapes told = new ToldShapes(topics);
     Dealings dealings =
         new Dealings(
             config, placements, session, told, topicKeys(), binding.history().seqBase() > 0, batch);
 
     Map<TableName, Description> descriptions =
-        StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
+        StartMarkGuard.byName(
+            session.capture(batch.stream().map(PendingTable::name).toList(), rest));
 
     Families families = families();
     FamilyBarrier barrier =

@@ -40,6 +40,7 @@ import dev.tidemark.source.gate.Gates;
 import dev.tidemark.source.gate.LogGates;
 import dev.tidemark.source.gate.Occasion;
 import dev.tidemark.source.gate.TableColumns;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -235,6 +236,12 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
     afterListing.run();
     afterListing = () -> {};
     return listed;
+  }
+
+  @Override
+  public List<Description> capture(List<TableName> names, Consumer<Duration> rest) {
+    names.stream().skip(1).forEach(_ -> rest.accept(Duration.ZERO));
+    return capture(names);
   }
 
   @Override

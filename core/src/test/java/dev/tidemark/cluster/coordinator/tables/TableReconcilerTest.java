@@ -233,15 +233,15 @@ class TableReconcilerTest {
   void onlyAStartOfManyTablesMayBeMadeToWait() {
     int[] waits = {0};
     world.create("first", 1);
-    keeper.step(nowMillis += 1000, () -> waits[0]++);
+    keeper.step(nowMillis += 1000, _ -> waits[0]++);
     assertThat(waits[0]).isZero();
     settle();
 
     for (int table = 1; table <= 600; table++) {
       world.create("t" + table, table);
     }
-    keeper.step(nowMillis += 1000, () -> waits[0]++);
-    assertThat(waits[0]).isEqualTo(2);
+    keeper.step(nowMillis += 1000, _ -> waits[0]++);
+    assertThat(waits[0]).as("between any two tables of a batch, of three").isEqualTo(597);
   }
 
   @Test

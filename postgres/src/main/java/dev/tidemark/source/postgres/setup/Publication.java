@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -37,23 +38,24 @@ public record Publication(Database database, Installation installation, SourceOp
   /** A table that is published already is in no doubt. */
   private record Found(TableName name, long relation, boolean published, Optional<Problem> doubt) {}
 
-  public List<Description> capture(List<TableName> tables) {
+  /** As {@link dev.tidemark.source.Session#capture(List, Consumer)}. */
+  public List<Description> capture(List<TableName> tables, Consumer<Duration> rest) {
     List<Description> refused = new ArrayList<>();
     List<Description> others =
         IllegibleNames.apart(
             tables,
-            this::captureLegible,
+            legible -> captureLegible(legible, rest),
             table ->
                 refused.add(
                     new Description.Refused(table, CaptureProblems.illegible(table).sentence())));
     return Stream.concat(others.stream(), refused.stream()).toList();
   }
 
-  private List<Description> captureLegible(List<TableName> tables) {
+  private List<Description> captureLegible(List<TableName> tables, Consumer<Duration> rest) {
     List<Found> found = find(tables);
     List<Description> descriptions =
         new ArrayList<>(
-            publishAndDescribe(found.stream().filter(each -> each.doubt.isEmpty()).toList()));
+            publishAndDescribe(found.stream().filter(each -> each.doubt.isEmpty()).toList(), rest));
     for (Found table : found) {
       table.doubt.ifPresent(
           doubt -> descriptions.add(new Description.Refused(table.name, doubt.sentence())));
@@ -61,8 +63,8 @@ public record Publication(Database database, Installation installation, SourceOp
     return descriptions;
   }
 
-  private List<Description> publishAndDescribe(List<Found> tables) {
-    publish(tables, true);
+  private List<Description> publishAndDescribe(List<Found> tables, Consumer<Duration> rest) {
+    publish(tables, true, rest);
     Function<TableColumns, Set<String>> denied = options.gates().denied();
     String sql =
         """
@@ -70,8 +72,8 @@ public record Publication(Database database, Installation installation, SourceOp
           CASE WHEN NOT (definition ->> 'published')::boolean THEN @name@.clash(c.oid) END AS clash,
           %s AS subscribed, nullif(current_setting('@name@.refusal_' || c.oid, true), '') AS refusal
         FROM unnest(?::bigint[]) WITH ORDINALITY wanted (oid, place)
-        JOIN pg_class c ON c.oid = wanted.oid::oid, @name@.describe(c.oid) definition
-        WHERE definition IS NOT NULL ORDER BY place
+        JOIN @name@.describe_all(?::bigint[]::oid[], 32767) ON described = wanted.oid::oid
+        JOIN pg_class c ON c.oid = described ORDER BY place
         """;
     return database.query(
         installation
@@ -84,12 +86,13 @@ public record Publication(Database database, Installation installation, SourceOp
                 Subscriptions.FILLER),
         row -> describe(row, denied),
         installation.names().object(),
+        array(relations(tables)),
         array(relations(tables)));
   }
 
   /** Returns false if a table stayed locked. */
   public boolean release(List<TableName> tables) {
-    return publish(IllegibleNames.apart(tables, this::find, _ -> {}), false);
+    return publish(IllegibleNames.apart(tables, this::find, _ -> {}), false, _ -> {});
   }
 
   private Description describe(ResultSet row, Function<TableColumns, Set<String>> gates)
@@ -134,7 +137,7 @@ public record Publication(Database database, Installation installation, SourceOp
         tables.stream().map(TableName::table).toArray(String[]::new));
   }
 
-  private boolean publish(List<Found> tables, boolean wanted) {
+  private boolean publish(List<Found> tables, boolean wanted, Consumer<Duration> rest) {
     // Those that are published already nearly always stay as they are, which stalls nobody.
     List<Long> settled = relations(tables.stream().filter(one -> wanted && one.published).toList());
     List<Long> relations =
@@ -143,7 +146,11 @@ public record Publication(Database database, Installation installation, SourceOp
         new ArrayList<>(settled.isEmpty() ? List.of() : attempt(settled, wanted, false));
     for (int from = 0; from < relations.size(); from += BATCH_TABLES) {
       List<Long> batch = relations.subList(from, Math.min(relations.size(), from + BATCH_TABLES));
+      long startNanos = System.nanoTime();
       locked.addAll(wanted ? attemptTogether(batch) : attempt(batch, false, false));
+      if (from + BATCH_TABLES < relations.size()) {
+        rest.accept(Duration.ofNanos(System.nanoTime() - startNanos));
+      }
     }
     // In a random order, so that tables which stay locked cannot starve the others.
     Collections.shuffle(locked);

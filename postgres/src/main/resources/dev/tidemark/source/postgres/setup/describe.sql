@@ -67,15 +67,15 @@ END $$;
 
 -- The one description of a table, for capture, for reads and for the event triggers. It takes no
 -- lock on the table. A column is "recent" if this transaction has written it, and it is not among the
--- first "older" that the table ever had.
-CREATE OR REPLACE FUNCTION @name@.describe_since(relation oid, older int) RETURNS json
+-- first "older" that the table ever had. To start the query takes twice as long as to describe a table.
+CREATE OR REPLACE FUNCTION @name@.describe_all(relations oid[], older int) RETURNS TABLE (described oid, definition json)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
 SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
 DECLARE
   reader CONSTANT oid := @name@.capture_role();
 BEGIN
-  RETURN (SELECT json_build_object(
+  RETURN QUERY (SELECT c.oid, json_build_object(
     'relation', c.oid::bigint, 'schema', n.nspname, 'table', c.relname,
     'logged', c.relpersistence = 'p', 'fullIdentity', c.relreplident = 'f',
     'published', coalesce(@name@.published(c.oid), false),
@@ -149,7 +149,13 @@ BEGIN
       ) ORDER BY i.indisprimary DESC, i.indexrelid), '[]')
       FROM pg_index i WHERE i.indrelid = c.oid AND i.indisvalid AND i.indpred IS NULL))
   FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-  WHERE c.oid = relation AND c.relkind = 'r');
+  WHERE c.oid = ANY (relations) AND c.relkind = 'r');
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.describe_since(relation oid, older int) RETURNS json
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT definition FROM @name@.describe_all(ARRAY[relation], older));
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.describe(relation oid) RETURNS json

@@ -21,7 +21,7 @@ GRANT USAGE ON SCHEMA @name@ TO @role@;
 GRANT SELECT ON @name@.tidemark_state TO @role@;
 GRANT EXECUTE ON FUNCTION @name@.version, @name@.guard, @name@.has_secret, @name@.accepted_guard,
   @name@.accept_guard, @name@.mark, @name@.probe, @name@.log_restart_point, @name@.describe, @name@.bytewise,
-  @name@.describe_since, @name@.initial, @name@.parts, @name@.unsettled, @name@.mine, @name@.running, @name@.ahead,
+  @name@.describe_since, @name@.describe_all, @name@.initial, @name@.parts, @name@.unsettled, @name@.mine, @name@.running, @name@.ahead,
   @name@.note_slot, @name@.pad_log, @name@.relayed, @name@.relayed_here, @name@.catalog_reach, @name@.seq_base, @name@.request, @name@.edit_gates,
   @name@.attachments, @name@.rights, @name@.note_rights, @name@.receipts, @name@.prepare_receipts,
   @name@.keyless_until, @name@.known_floor, @name@.touch_catalog, @name@.set_floor, @name@.adopt_slot, @name@.has_saved_snapshot,
