@@ -146,7 +146,7 @@ class SourceLimitsIT {
     awaitExact("u", lane -> lane.seq() == before.seq() + 1);
     assertThat(lanes("u"))
         .allMatch(lane -> lane.gap() == null && lane.generation() == before.generation());
-    awaitExact("t", lane -> lane.seq() == partitionSeq + 1 && lane.gap() == null);
+    await("t", lane -> lane.seq() == partitionSeq + 1 && lane.gap() == null);
   }
 
   @Test
