@@ -49,3 +49,23 @@ The price of one partition is that one shard encodes all of a table's events. On
 - A repair took an unchanged `early_seq` to mean that no row had changed. Only the first lane of such a table counts, and gap records count too, so the copy now notes a change itself.
 - A takeover tells the merger of a hole while the output is still muted. A gap record that was written at once would have been counted and dropped, which is why it is owed.
   Its `seq` jumps, as aborted records may bear the next few.
+
+## `copy = false`
+
+A lane that has heard of a new table and awaits its start already follows it, and has no topic of its own. `Work.Streaming` is that state with no start to wait for.
+Any doubt makes it `pending` as usual, and the next start makes it stream again, with no gap.
+
+9. **A streaming lane has never been started in its own topic, and owes nothing there.** One that has ignores such a start, and the coordinator then starts all of the table's lanes with a copy. `check` and a node refuse that config.
+10. **It is not admitted,** so a lost history leaves it no debt, and no rule about a topic's keys concerns it.
+11. **A late start's gap stays open until the barrier,** as in a copy.
+
+| option | why not |
+|---|---|
+| A copy that begins fully covered, with changes in the table's own topic | Its records would not add up to any table, so digests, repairs and `verify` would each need a partial state. |
+| Let a copied table stop copying | Its rows would either go stale in a topic that claims to mirror the source, or be deleted from every sink for one line of config. |
+| Adopt Debezium's slot | Its log lacks the triggers' messages, and a publication cannot decode what was logged before it. So the handover overlaps instead. |
+
+## A gap in `debezium`
+
+It is a record with only headers. The guess was that stock sinks skip it as a tombstone. Debezium's JDBC sink does not: it stops, as the key is null.
+No record was found that both it and Flink would skip, so the handover uses Kafka Connect's own filter on a header.

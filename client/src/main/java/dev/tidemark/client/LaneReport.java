@@ -46,7 +46,11 @@ record LaneReport(
   /** {@code earlier} is the lane's last report in this epoch. */
   static LaneReport of(
       LaneId id, Json lane, long pos, boolean opensEpoch, @Nullable LaneReport earlier) {
-    TablePosition.State state = lane.label("state", TablePosition.State.class);
+    // A table with only an events topic has no rows here, as if it were not captured.
+    TablePosition.State state =
+        lane.text("state").equals("streaming")
+            ? TablePosition.State.RETIRED
+            : lane.label("state", TablePosition.State.class);
     long generation = lane.number("generation");
     // The report of a lane that has written nothing may give numbers below its base.
     long base = lane.has("base_seq") ? lane.number("base_seq") : 0;

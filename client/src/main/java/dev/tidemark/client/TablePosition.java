@@ -47,7 +47,7 @@ public record TablePosition(
     PENDING,
     COPYING,
     REPAIRING,
-    /** It was dropped, or is no longer captured. */
+    /** It was dropped, is no longer captured, or has only an events topic. */
     RETIRED,
     LIVE
   }

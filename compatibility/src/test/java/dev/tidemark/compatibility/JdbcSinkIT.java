@@ -165,7 +165,7 @@ class JdbcSinkIT {
 
       try (Connection billing = server.connect(JdbcSink.DATABASE);
           Statement statement = billing.createStatement()) {
-        statement.execute(JdbcSink.manualBlock("sql", 0));
+        statement.execute(JdbcSink.manualBlock("sql", 1));
       } catch (SQLException e) {
         throw new AssertionError(e);
       }

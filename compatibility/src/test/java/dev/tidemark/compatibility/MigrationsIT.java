@@ -208,7 +208,7 @@ class MigrationsIT {
 
   /** One that does not go by key takes each {@code before} back from its sums. */
   private FlinkJob flinkJob(boolean byKey) throws IOException {
-    String manual = JdbcSink.manualBlock("sql", 2);
+    String manual = JdbcSink.manualBlock("sql", 3);
     List<String> definitions = new ArrayList<>();
     for (Migration migration : MIGRATIONS) {
       definitions.add(

@@ -258,6 +258,11 @@ public record Config(
         .flatMap(wanted -> EventsTopics.reserved(table, wanted));
   }
 
+  /** Whether {@code copy = false} holds for the table, given that it has not been copied yet. */
+  public boolean asksOnlyForEvents(Placement table, List<TableName> parents) {
+    return events(table, parents).filter(EventsTopic::only).isPresent();
+  }
+
   /** Whether a lane of a table with these parents has the events topic that it is to have. */
   public boolean hasItsEvents(LaneProgress lane, List<TableName> parents) {
     return EventsTopics.isInForce(events(lane.placement(), parents), lane.events());

@@ -85,7 +85,8 @@ final class ConfigParser {
                         "exclude_columns",
                         "events",
                         "events_topic",
-                        "events_format")
+                        "events_format",
+                        "copy")
                     .containsAll(sections.section(table).keys()))
             .collect(Collectors.toUnmodifiableSet()),
         new TopicNaming(
@@ -205,6 +206,7 @@ final class ConfigParser {
         "events",
         "events_topic",
         "events_format",
+        "copy",
         "transactions",
         "forget_dropped_tables");
     if (!section.text("transactions").orElse("always").equals("always")) {
@@ -251,7 +253,8 @@ final class ConfigParser {
         "on_drop",
         "events",
         "events_topic",
-        "events_format");
+        "events_format",
+        "copy");
     Optional<String> chunkColumn = section.text("chunk_column");
     List<String> excluded = section.texts("exclude_columns", List.of());
     if (chunkColumn.filter(excluded::contains).isPresent()) {

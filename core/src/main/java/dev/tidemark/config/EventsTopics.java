@@ -18,6 +18,8 @@ public final class EventsTopics {
   private final Config.Output output;
   private final boolean wantedByAll;
   private final InheritedKey<Boolean> wanted;
+  private final boolean copiesAll;
+  private final InheritedKey<Boolean> copies;
   private final Optional<Format> usualFormat;
   private final InheritedKey<Format> formats;
   private final boolean namesAll;
@@ -29,6 +31,8 @@ public final class EventsTopics {
     this.output = output;
     wantedByAll = all.flag("events", false);
     wanted = InheritedKey.parse(tables, "events", section -> section.flag("events", false));
+    copiesAll = all.flag("copy", true);
+    copies = InheritedKey.parse(tables, "copy", section -> section.flag("copy", true));
     usualFormat = all.text("events_format").map(_ -> format(all));
     formats = InheritedKey.parse(tables, "events_format", EventsTopics::format);
     namesAll = all.keys().contains("events_topic");
@@ -37,9 +41,16 @@ public final class EventsTopics {
             pipeline,
             namesAll ? template(all) : TopicTemplate.PER_TABLE,
             InheritedKey.parse(tables, "events_topic", this::template));
-    if (!areWanted()) {
-      Stream.concat(Stream.of(all), tables.keys().stream().map(tables::section))
-          .forEach(EventsTopics::requireNoOptions);
+    for (Section section :
+        Stream.concat(Stream.of(all), tables.keys().stream().map(tables::section)).toList()) {
+      if (!areWanted()) {
+        requireNoOptions(section);
+      }
+      // Otherwise a table could be left with no topic at all, or be copied against the wish.
+      if (!section.flag("copy", true) && !section.flag("events", wantedByAll)) {
+        throw section.invalid(
+            "copy", "can be false only with events = true, here or under [output]");
+      }
     }
   }
 
@@ -72,7 +83,8 @@ public final class EventsTopics {
             debezium && output.debeziumSchemas(),
             debezium && output.tombstones(),
             debezium && output.decimalStrings(),
-            debezium ? pipeline : null));
+            debezium ? pipeline : null,
+            !copies.of(table.table(), parents).orElse(copiesAll)));
   }
 
   /** The topic that the catalog has given the table for the wanted one, if it has yet. */
@@ -91,6 +103,8 @@ public final class EventsTopics {
         ? wanted.isEmpty()
         : wanted
             .filter(one -> TopicTemplate.standsFor(reported.topic(), one.topic()))
+            // A table that has been copied goes on in its own topic, whatever the config says.
+            .map(one -> reported.only() ? one : one.besideACopy())
             .filter(one -> one.withTopic(reported.topic()).equals(reported))
             .isPresent();
   }

@@ -11,7 +11,7 @@ public record EventsGap(long seq, long pos, long from, long to) {
   private static final Slice FROM = Slice.utf8("gap_from");
   private static final Slice TO = Slice.utf8("gap_to");
 
-  /** In debezium it has no value, as stock sinks pass over that and stop at an unknown op. */
+  /** In debezium it has no value, as that envelope has no op for it that consumers know. */
   public void write(Format format, RecordFlags ending, RecordSink sink) {
     if (format == Format.JSON) {
       sink.value()

@@ -85,7 +85,15 @@ record Debts(
     boolean isGone = config.includes(name) && !present.contains(name);
     // A move's mark decides on the rows of the table that moves, but never on an earlier one's.
     boolean awaitsItsMove = hasMoved && (last == null || !last.closed());
-    if ((retired && (hasMoved || isGone))
+    boolean hasOnlyEvents =
+        last == null
+            ? record.admission() == null && config.asksOnlyForEvents(table, record.parents())
+            : !last.usesItsTopic()
+                && (last.events() == null
+                    ? config.asksOnlyForEvents(table, record.parents())
+                    : last.events().only());
+    if (hasOnlyEvents
+        || (retired && (hasMoved || isGone))
         || (!awaitsItsMove && leftRows.stay(name, record.parents(), last))) {
       return Optional.empty();
     }

@@ -73,6 +73,7 @@ class EventsTopicsTest {
           output = {events = true, events_format = "arrow"}   | events_format
           output = {events = true, events_topic = "a b"}      | events_topic
           output = {events = true, events_topic = "p.early"}  | keeps for itself
+          tables."public.t" = {copy = false}                  | only with events = true
           """)
   void aMistakeIsNamed(String line, String words) {
     assertThatThrownBy(() -> parse(line))

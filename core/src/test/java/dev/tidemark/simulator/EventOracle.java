@@ -143,8 +143,8 @@ final class EventOracle {
       if (lane.gap() != null && newGap) {
         account.gaps.add(lane.gap());
       }
-      if (lane.settings() == null) {
-        // They stand for the tables that had no lane then.
+      boolean isStarted = lane.settings() != null || lane.state() == TableState.STREAMING;
+      if (!isStarted) { // They stand for the tables that had no lane then.
         account.gaps.addAll(ownGaps);
         account.shardGaps.addAll(ownGaps);
       }
@@ -166,7 +166,7 @@ final class EventOracle {
                 ? 0
                 : Objects.requireNonNullElse(lane.eventsTo(), lane.generation());
         account.firstPos = account.settledPos;
-      } else if (account.settledPos < 0 && lane.settings() != null) {
+      } else if (account.settledPos < 0 && isStarted) {
         boolean late = database.isLate(lane.placement().table());
         world.count(late ? "late start" : "start on time");
         account.settledPos = late ? 0 : lane.generation();

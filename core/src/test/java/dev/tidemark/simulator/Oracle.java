@@ -234,6 +234,9 @@ final class Oracle implements Judge {
 
   boolean togglesEvents;
 
+  /** False while no config has asked for a copy. */
+  boolean copies = true;
+
   final EmptiedSinks emptiedSinks = new EmptiedSinks();
 
   /** The tables that have had rows with no Kafka key, which other columns cannot delete. */
@@ -299,6 +302,7 @@ final class Oracle implements Judge {
 
       return;
     }
+    require(copies, "a record in the topic of a table with copy = false: %s", sent);
     world.trace(sent);
     Mirror mirror = mirror(sent.id());
     beginAtBase(sent.id(), mirror, row.seq() - 1);

@@ -169,6 +169,10 @@ record Setup(
         !wanted
             ? bare
             : hasFamilies() ? line + bare : bare.replace("[output]\n", "[output]\nevents = true\n");
+    return withToml(text);
+  }
+
+  private Setup withToml(String text) {
     return new Setup(
         Config.parse(text),
         text,
@@ -182,6 +186,18 @@ record Setup(
         splitBytes,
         canTruncate,
         ignoresDrops);
+  }
+
+  /** For one with events topics: with or without copies of the tables. */
+  Setup copying(boolean copies) {
+    String bare = toml.replaceAll("(output\\.)?copy = false\n", "");
+    String text =
+        copies ? bare : bare.replaceAll("(?m)^(output\\.)?events = true\n", "$0$1copy = false\n");
+    return withToml(text);
+  }
+
+  boolean copies() {
+    return !toml.contains("copy = false");
   }
 
   boolean hasEvents() {

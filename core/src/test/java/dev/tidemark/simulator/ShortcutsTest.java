@@ -98,7 +98,9 @@ class ShortcutsTest {
     SHOW_ONLY_THE_BEGINNING_OF_A_GAP("merge/merger/LaneState", "eventsWriter.owe(from, to);", ""),
     WRITE_EVENTS_ON_TOP_OF_A_HOLE(
         "merge/shard/HoleNotices", "merger.lostEvents(holes.topics());", ""),
-    NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
+    STREAM_WITHOUT_A_BARRIER(
+        "merge/merger/LaneState", "heartbeat.token().seesAllBelow(barrier)", "true"),
+    NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : Barrier.UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneLifecycle",
         "copy.generation() == generation",

@@ -44,7 +44,7 @@ public final class Simulation {
     world = new World(seed);
     setup = Setup.draw(world, seed % 3 == 1);
     setup = seed % 7 == 5 ? setup.edited(setup.toml()) : setup;
-    setup = setup.withEvents(seed % 13 < 3);
+    setup = setup.withEvents(seed % 13 < 3 || seed % 13 == 4).copying(seed % 13 != 4);
     replacesTables = seed % 4 == 3;
     dropsKeys = seed % 3 == 0;
     hangsReads = seed % 11 < 3;
@@ -60,6 +60,7 @@ public final class Simulation {
     broker.keyOracle.allowsTruncateEvents = setup.allowsTruncateEvents();
     broker.oracle.ignoresDrops = setup.ignoresDrops();
     broker.oracle.hasEventsTopics = setup.hasEvents();
+    broker.oracle.copies = setup.copies();
 
     network = new Network(broker);
     application = new Application(world, database, setup.rows(), setup.keyedRate());
@@ -150,6 +151,9 @@ public final class Simulation {
     if (world.seed % 13 == 2 || world.seed % 13 == 3) {
       world.after(world.random.nextInt(3000), this::toggleEvents);
     }
+    if (world.seed % 26 == 4) {
+      world.after(world.random.nextInt(5000), this::beginCopying);
+    }
     Faults faults = new Faults(this);
     faults.schedule();
     if (hangsReads) {
@@ -210,6 +214,13 @@ public final class Simulation {
     awaitLive();
   }
 
+  private void beginCopying() {
+    world.count("copy asked for later");
+    broker.oracle.copies = true;
+    setup = setup.copying(true);
+    Growing.restartInTurn(world, nodes, this::replace);
+  }
+
   private void toggleEvents() {
     world.count(setup.hasEvents() ? "events turned off" : "events turned on");
     broker.oracle.togglesEvents = true;
@@ -249,7 +260,10 @@ public final class Simulation {
           database.find(name).isPresent()
               ? placement.isPresent()
                   && lanes.size() == placement.get().lanes()
-                  && lanes.stream().allMatch(lane -> lane.state() == TableState.LIVE)
+                  && lanes.stream()
+                      .allMatch(lane ->
+                          lane.state() == (setup.copies() ? TableState.LIVE : TableState.STREAMING)
+                              && lane.eventsTo() == null)
                   && lanes.stream().allMatch(lane -> (lane.events() != null) == setup.hasEvents())
               : lanes.stream()
                   .allMatch(lane ->

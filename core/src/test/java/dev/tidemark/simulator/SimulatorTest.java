@@ -91,6 +91,8 @@ class SimulatorTest {
           "seq jump",
           "state FAILED",
           "state RETIRED",
+          "state STREAMING",
+          "copy asked for later",
           "stray read",
           "torn again",
           "torn checkpoints",

@@ -1,36 +1,39 @@
 package dev.tidemark.examples;
 
-import dev.tidemark.client.Batch;
-import dev.tidemark.client.Change;
-import dev.tidemark.client.Cut;
-import dev.tidemark.client.Subscription;
-import dev.tidemark.client.SubscriptionBuilder;
-import dev.tidemark.client.TablePosition.State;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Passes a verdict on every change that the source's users make, once each, also while tables are
- * being copied. A change is held for review if it moves a row's {@code amount} by 1,000 or more, if
- * it may be half of such a move, or if the amount cannot be read.
+ * Passes a verdict on every change in some events topics, once each, with Kafka's stock consumer. A
+ * change is held for review if it moves a row's {@code amount} by 1,000 or more, if it may be half
+ * of such a move, or if the amount cannot be read.
  */
 public final class FraudConsumer {
   private static final BigDecimal LIMIT = BigDecimal.valueOf(1_000);
 
   /**
-   * An update that changes lane or partition comes as a delete and an insert, and nothing pairs
-   * them. If it reaches the limit, then one of the two reaches half of it. This holds for every
-   * table, as any may have been attached as a partition.
+   * PostgreSQL logs an update that changes partition as a delete and an insert, and nothing pairs
+   * them. If it reaches the limit, then one of the two reaches half of it.
    */
   private static final BigDecimal HALF = LIMIT.divide(BigDecimal.valueOf(2));
 
@@ -42,77 +45,110 @@ public final class FraudConsumer {
 
   public static void main(String[] arguments) throws IOException {
     if (arguments.length < 3) {
-      System.err.println("usage: FraudConsumer BOOTSTRAP PIPELINE DIRECTORY [TABLE...]");
+      System.err.println("usage: FraudConsumer BOOTSTRAP DIRECTORY EVENTS_TOPIC...");
       System.exit(2);
     }
-    SubscriptionBuilder wanted =
-        Subscription.to(arguments[1], Map.of("bootstrap.servers", arguments[0]))
-            .tables(List.of(arguments).subList(3, arguments.length))
-            .events();
-    try (VerdictLog log = new VerdictLog(Path.of(arguments[2]))) {
-      log.recover().ifPresent(wanted::resumeFrom);
-      try (Subscription subscription = wanted.open()) {
-        run(subscription, log);
+    List<String> topics = List.of(arguments).subList(2, arguments.length);
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            arguments[0],
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "earliest",
+            "allow.auto.create.topics",
+            false);
+    var text = new StringDeserializer();
+    try (VerdictLog log = new VerdictLog(Path.of(arguments[1]));
+        var consumer = new KafkaConsumer<>(settings, text, text)) {
+      Map<String, Long> places = log.recover();
+      while (true) {
+        assign(consumer, topics, places);
+        List<String> lines = new ArrayList<>();
+        consumer.poll(Duration.ofSeconds(1)).forEach(record -> lines.addAll(judge(record, places)));
+        if (!lines.isEmpty()) {
+          log.append(lines, places);
+        }
       }
     }
   }
 
-  private static void run(Subscription subscription, VerdictLog log) throws IOException {
-    Set<String> warned = new HashSet<>();
-    while (true) {
-      Batch batch = subscription.poll(Duration.ofSeconds(1));
-      if (!batch.changes().isEmpty() || batch.cut().isPresent()) {
-        log.append(
-            batch.changes().stream().map(FraudConsumer::verdict).toList(), subscription.bookmark());
+  /** A topic that tables share gets more partitions when the pipeline gets more shards. */
+  private static void assign(
+      Consumer<String, String> consumer, List<String> topics, Map<String, Long> places) {
+    for (String topic : topics) {
+      if (consumer.partitionsFor(topic).isEmpty()) {
+        throw new IllegalArgumentException("there is no topic " + topic + "; see tidemark status");
       }
-      Stream.concat(
-              batch.cut().stream().flatMap(cut -> warnings(cut).stream()),
-              subscription.heldUpBy().entrySet().stream()
-                  .map(
-                      table -> "all verdicts wait for " + table.getKey() + ": " + table.getValue()))
-          .filter(warned::add)
-          .forEach(System.err::println);
+    }
+    Set<TopicPartition> all =
+        topics.stream()
+            .flatMap(topic -> consumer.partitionsFor(topic).stream())
+            .map(info -> new TopicPartition(info.topic(), info.partition()))
+            .collect(Collectors.toSet());
+    if (!all.equals(consumer.assignment())) {
+      consumer.assign(all);
+      all.forEach(one -> consumer.seek(one, places.getOrDefault("offset of " + one, 0L)));
     }
   }
 
-  static String verdict(Change change) {
-    BigDecimal before = amount(change.before());
-    BigDecimal after = amount(change.after());
-    BigDecimal limit = change.op() == Change.Op.UPDATE ? LIMIT : HALF;
+  /** {@code places} has each partition's next offset and each table's last seq, and is updated. */
+  static List<String> judge(ConsumerRecord<String, String> record, Map<String, Long> places) {
+    JsonNode event = JsonMapper.shared().readTree(String.valueOf(record.value()));
+    if (!event.has("seq") || header(record, "events").isEmpty()) {
+      throw new IllegalArgumentException(record.topic() + " is no events topic in the json format");
+    }
+    var partition = new TopicPartition(record.topic(), record.partition());
+    places.put("offset of " + partition, record.offset() + 1);
+
+    String table = header(record, "table");
+    String run = "seq of " + header(record, "placement") + " " + table;
+    long seq = event.required("seq").asLong();
+    long last = places.getOrDefault(run, seq - 1);
+    if (seq <= last) {
+      return List.of();
+    }
+    places.put(run, seq);
+    long pos = event.required("pos").asLong();
+    if (event.path("op").asString().equals("gap")) {
+      return List.of(unseen(event.required("from").asLong(), event.required("to").asLong(), table));
+    }
+    // Kafka has deleted the events in between before they were read.
+    return seq > last + 1
+        ? List.of(unseen(0, pos, table), verdict(event, table))
+        : List.of(verdict(event, table));
+  }
+
+  static String verdict(JsonNode event, String table) {
+    String op = event.path("op").asString();
+    BigDecimal before = amount(event.path("before"));
+    BigDecimal after = amount(event.path("after"));
+    BigDecimal limit = op.equals("update") ? LIMIT : HALF;
     boolean held =
         before == null || after == null || after.subtract(before).abs().compareTo(limit) >= 0;
     return "%s %d %d %s %s"
         .formatted(
-            held ? "review" : "pass", change.pos(), change.txid(), change.op(), change.table());
+            held ? "review" : "pass",
+            event.required("pos").asLong(),
+            event.required("txid").asLong(),
+            op.toUpperCase(Locale.ROOT),
+            table);
+  }
+
+  private static String unseen(long from, long to, String table) {
+    return "unseen %d %d GAP %s".formatted(from, to, table);
   }
 
   /** Zero if the row has no amount, and null if it has one that is no finite number. */
-  private static @Nullable BigDecimal amount(@Nullable Map<String, Object> row) {
-    Object value = row == null ? null : row.get("amount");
-    String text = value == null ? "0" : value.toString();
+  private static @Nullable BigDecimal amount(JsonNode row) {
+    String text = row.hasNonNull("amount") ? row.path("amount").asString("") : "0";
     return NUMBER.matcher(text).matches() ? new BigDecimal(text.replaceAll("[$,]", "")) : null;
   }
 
-  /** Names the tables whose changes get no verdict, or have got none for a time. */
-  static List<String> warnings(Cut cut) {
-    List<String> warnings = new ArrayList<>();
-    cut.tables()
-        .forEach((table, position) -> {
-          if (position.state() == State.ABSENT) {
-            warnings.add("the pipeline has no table " + table + ", so far");
-          }
-          if (position.state() == State.FAILED) {
-            warnings.add(table + " has failed: " + position.error().orElse("see tidemark status"));
-          }
-          position.gapPos().ifPresent(pos -> warnings.add(unseen(table, pos, cut)));
-        });
-    cut.gapPos().ifPresent(pos -> warnings.add(unseen("tables that came and went", pos, cut)));
-    return warnings;
-  }
-
-  /** A gap that lasts reaches each new cut, and is worth one warning. */
-  private static String unseen(String tables, long gapPos, Cut cut) {
-    return "changes to %s before %s may be unseen"
-        .formatted(tables, gapPos == cut.pos() ? "now" : gapPos);
+  /** Empty if the record has none. */
+  private static String header(ConsumerRecord<String, String> record, String name) {
+    Header header = record.headers().lastHeader(name);
+    return header == null ? "" : new String(header.value(), UTF_8);
   }
 }

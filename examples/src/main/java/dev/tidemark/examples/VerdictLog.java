@@ -2,7 +2,6 @@ package dev.tidemark.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidemark.client.Bookmark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -10,16 +9,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The file {@code verdicts}, and the file {@code checkpoint}, which holds a length of it and the
- * bookmark at that length. After a crash, what lies beyond the length is cut off and made again.
+ * consumer's places at that length. After a crash, what lies beyond the length is cut off and made
+ * again.
  */
 final class VerdictLog implements AutoCloseable {
+  private record Checkpoint(long length, Map<String, Long> places) {}
+
   private final Path checkpoint;
   private final FileChannel verdicts;
 
@@ -32,33 +35,29 @@ final class VerdictLog implements AutoCloseable {
   }
 
   /** Waits for any other process that has the folder. */
-  Optional<Bookmark> recover() throws IOException {
+  Map<String, Long> recover() throws IOException {
     verdicts.lock();
     if (!Files.exists(checkpoint)) {
       verdicts.truncate(0);
-      return Optional.empty();
+      return new TreeMap<>();
     }
-    byte[] saved = Files.readAllBytes(checkpoint);
-    Bookmark bookmark = Bookmark.fromBytes(Arrays.copyOfRange(saved, Long.BYTES, saved.length));
-    verdicts.truncate(ByteBuffer.wrap(saved).getLong());
-    return Optional.of(bookmark);
+    Checkpoint saved = JsonMapper.shared().readValue(checkpoint, Checkpoint.class);
+    verdicts.truncate(saved.length());
+    return saved.places();
   }
 
-  void append(List<String> lines, Bookmark after) throws IOException {
+  void append(List<String> lines, Map<String, Long> places) throws IOException {
     ByteBuffer text =
         UTF_8.encode(lines.stream().map(line -> line + "\n").collect(Collectors.joining()));
     while (text.hasRemaining()) {
       verdicts.write(text);
     }
     verdicts.force(true);
-    byte[] bookmark = after.toBytes();
+
     Path next = checkpoint.resolveSibling("checkpoint.next");
     Files.write(
         next,
-        ByteBuffer.allocate(Long.BYTES + bookmark.length)
-            .putLong(verdicts.size())
-            .put(bookmark)
-            .array(),
+        JsonMapper.shared().writeValueAsBytes(new Checkpoint(verdicts.size(), places)),
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);

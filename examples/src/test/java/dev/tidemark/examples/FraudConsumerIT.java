@@ -21,8 +21,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
 /** The fraud consumer, as a process of its own, against what the source told its writers. */
 class FraudConsumerIT {
@@ -38,9 +38,9 @@ class FraudConsumerIT {
     try (Rig rig =
         Rig.on(TestSource.Kind.POSTGRES)
             .tables(LEDGER, ORDERS)
+            .set("output.events", true)
             .set("copy.chunk_mb", 0.05)
             .set("source.max_read_mb_s", 1)
-            .set("tables.\"public.orders\".format", "arrow")
             .build()) {
       rig.startNodes();
       rig.watch()
@@ -83,6 +83,8 @@ class FraudConsumerIT {
           () ->
               verdicts(rig).stream()
                   .anyMatch(line -> line.matches("review \\d+ " + last + " INSERT public.ledger")));
+      long changes = committed.values().stream().mapToLong(Long::longValue).sum();
+      await(rig, "every change", () -> verdicts(rig).size() >= changes);
 
       List<String[]> verdicts = verdicts(rig).stream().map(line -> line.split(" ")).toList();
       assertThat(
@@ -91,11 +93,22 @@ class FraudConsumerIT {
                       Collectors.groupingBy(
                           fields -> Long.valueOf(fields[2]), Collectors.counting())))
           .isEqualTo(committed);
-      assertThat(verdicts.stream().map(fields -> Long.valueOf(fields[1]))).isSorted();
+      for (Table table : List.of(LEDGER, ORDERS)) {
+        assertThat(
+                verdicts.stream()
+                    .filter(fields -> fields[4].equals(table.tableName().toString()))
+                    .map(fields -> Long.valueOf(fields[1])))
+            .isNotEmpty()
+            .isSorted();
+      }
       assertThat(verdicts.stream().map(fields -> fields[0])).contains("pass", "review");
-      List<JsonNode> early = new TopicAccess(rig).read(Rig.NAME + ".early");
-      System.out.printf("%d verdicts, %d of them early%n", verdicts.size(), early.size());
-      assertThat(early.size()).isStrictlyBetween(100, verdicts.size() - 100);
+      // The others changed rows that were yet to be copied.
+      long inOwnTopics =
+          Stream.of(LEDGER, ORDERS)
+              .flatMap(table -> new TopicAccess(rig).read(TopicAccess.of(table)).stream())
+              .filter(record -> record.has("txid") && !record.has("origin"))
+              .count();
+      assertThat(inOwnTopics).isStrictlyBetween(100L, verdicts.size() - 100L);
     } finally {
       if (consumer != null) {
         consumer.kill();
@@ -110,7 +123,11 @@ class FraudConsumerIT {
             List.of("-Xmx128m"),
             Map.of(),
             FraudConsumer.class.getName(),
-            List.of(rig.bootstrap(), Rig.NAME, rig.directory().resolve("fraud").toString()));
+            List.of(
+                rig.bootstrap(),
+                rig.directory().resolve("fraud").toString(),
+                TopicAccess.of(LEDGER) + ".events",
+                TopicAccess.of(ORDERS) + ".events"));
   }
 
   private void awaitMoreVerdicts(Rig rig) {

@@ -1,20 +1,21 @@
 package dev.tidemark.examples;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.client.Change;
-import dev.tidemark.client.Cut;
-import dev.tidemark.client.Schema;
-import dev.tidemark.client.TablePosition;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 class VerdictTest {
+  private final Map<String, Long> places = new HashMap<>();
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -35,58 +36,52 @@ class VerdictTest {
                     | 1e999999999 | review
           """)
   void anAmountThatIsLargeOrUnreadableIsHeld(String before, String after, String verdict) {
-    Schema schema = new Schema("public.t", "public", "t", 1, List.of(), List.of());
-    Change change =
-        new Change(
-            schema,
-            0,
-            1,
-            1,
-            Change.Op.UPDATE,
-            1,
-            Collections.singletonMap("amount", before),
-            Collections.singletonMap("amount", after),
-            7,
-            1,
-            Change.Origin.SOURCE);
+    ObjectNode update = event(1, "update");
+    update.putObject("before").put("amount", before);
+    update.putObject("after").put("amount", after);
 
-    assertThat(FraudConsumer.verdict(change)).startsWith(verdict);
+    assertThat(judge(update)).containsExactly(verdict + " 9 7 UPDATE public.t");
   }
 
-  /** A table with one lane may be a partition. */
+  /** Any table may be a partition, and an update across partitions is logged as two halves. */
   @ParameterizedTest
-  @CsvSource({
-    "4, 900, review",
-    "4, -500, review",
-    "4, 499, pass",
-    "1, 900, review",
-    "1, 499, pass"
-  })
-  void whatMayBeHalfOfALargeUpdateIsHeld(int lanes, long amount, String verdict) {
-    Schema schema = new Schema("public.t", "public", "t", 1, List.of(), List.of(), lanes);
-    Map<String, Object> row = Map.of("amount", amount);
+  @CsvSource({"900, review", "-500, review", "499, pass"})
+  void whatMayBeHalfOfALargeUpdateIsHeld(long amount, String verdict) {
+    ObjectNode delete = event(1, "delete");
+    delete.putObject("before").put("amount", amount);
+    ObjectNode insert = event(2, "insert");
+    insert.putObject("after").put("amount", amount);
 
-    assertThat(
-            List.of(
-                new Change(
-                    schema, 0, 1, 1, Change.Op.DELETE, 1, row, null, 7, 1, Change.Origin.SOURCE),
-                new Change(
-                    schema, 0, 2, 1, Change.Op.INSERT, 1, null, row, 7, 1, Change.Origin.SOURCE)))
-        .map(FraudConsumer::verdict)
-        .allMatch(line -> line.startsWith(verdict));
+    assertThat(judge(delete)).containsExactly(verdict + " 9 7 DELETE public.t");
+    assertThat(judge(insert)).containsExactly(verdict + " 9 7 INSERT public.t");
   }
 
-  @ParameterizedTest
-  @CsvSource({"ABSENT, 1", "FAILED, 1", "COPYING, 0", "LIVE, 0"})
-  void aTableThatGetsNoVerdictsIsNamed(TablePosition.State state, int warnings) {
-    var position =
-        new TablePosition(
-            9, false, state, Optional.empty(), OptionalLong.empty(), Optional.empty());
+  @Test
+  void changesThatGetNoVerdictAreNamed() {
+    assertThat(judge(event(1, "gap").put("from", 3).put("to", 9)))
+        .containsExactly("unseen 3 9 GAP public.t");
+    assertThat(judge(event(5, "insert")))
+        .containsExactly("unseen 0 9 GAP public.t", "pass 9 7 INSERT public.t");
+  }
 
-    assertThat(
-            FraudConsumer.warnings(
-                new Cut(1, 9, 1, Map.of("payments", position), OptionalLong.empty())))
-        .hasSize(warnings)
-        .allMatch(warning -> warning.contains("payments"));
+  @Test
+  void anEventThatComesAgainGetsNoSecondVerdict() {
+    assertThat(judge(event(1, "insert"))).hasSize(1);
+    assertThat(judge(event(1, "insert"))).isEmpty();
+  }
+
+  private static ObjectNode event(long seq, String op) {
+    return JsonMapper.shared()
+        .createObjectNode()
+        .put("seq", seq)
+        .put("pos", 9)
+        .put("txid", 7)
+        .put("op", op);
+  }
+
+  private List<String> judge(ObjectNode event) {
+    var record = new ConsumerRecord<>("p.public.t.events", 0, 0, "", event.toString());
+    record.headers().add("table", "public.t".getBytes(UTF_8)).add("events", "1".getBytes(UTF_8));
+    return FraudConsumer.judge(record, places);
   }
 }

@@ -79,6 +79,14 @@ public final class FixedSettings {
     List<Placement> tables = included.stream().map(TableRecord::placement).toList();
     for (TableRecord record : included) {
       Placement table = record.placement();
+      if (config.asksOnlyForEvents(table, record.parents())
+          && pipeline.progress().lanes(table).stream().anyMatch(LaneProgress::usesItsTopic)) {
+        problems.add(
+            new Problem(
+                "%s has copy = false, but has been copied to %s, which would go stale"
+                    .formatted(table.table(), table.topic()),
+                "remove copy = false for it, or start a pipeline with a new name"));
+      }
       int partitions = config.table(table.table()).partitions();
       if (Widening.isAskedFor(config, table)) {
         widening(config, record, pipeline)

@@ -7,6 +7,8 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.mirror.Target;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.status.Units;
 import dev.tidemark.verify.BlobAudit;
 import dev.tidemark.verify.CapShare;
@@ -18,8 +20,11 @@ import dev.tidemark.verify.TopicHistory;
 import dev.tidemark.verify.Verifier;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,18 +80,24 @@ final class VerifyCommand implements Callable<Integer> {
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
       List<Placement> chosen =
           request.tables().isEmpty() ? List.of() : control.tables(request.tables());
+      Map<TableName, TableRecord> records = pipeline.catalog().tables();
+      Predicate<TableName> hasOnlyEvents =
+          name ->
+              Optional.ofNullable(records.get(name))
+                  .filter(record -> config.asksOnlyForEvents(record.placement(), record.parents()))
+                  .isPresent();
       if (target != null) {
         MirrorVerifier mirror = new MirrorVerifier(access, target, request.timeout(), budgetBytes);
         return report(
             request.tables().isEmpty()
-                ? mirror.verifyAll(config::includes)
+                ? mirror.verifyAll(hasOnlyEvents.negate().and(config::includes))
                 : mirror.verify(chosen.stream().map(Placement::table).toList()),
             List.of());
       }
       Verifier verifier = new Verifier(access, request.timeout(), budgetBytes);
       findings =
           request.tables().isEmpty()
-              ? verifier.verifyAll(config::includes)
+              ? verifier.verifyAll(config::includes, hasOnlyEvents)
               : verifier.verify(chosen);
       findings = blobs.amend(findings, pipeline.blobs()::missing);
       TopicHistory history = new TopicHistory();

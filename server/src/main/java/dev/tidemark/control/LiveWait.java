@@ -222,6 +222,7 @@ public final class LiveWait implements AutoCloseable {
     return lane.generation() > pos
         && (lane.state() == TableState.COPYING
             || lane.state() == TableState.LIVE
+            || lane.state() == TableState.STREAMING
             || (lane.retry() && lane.seq() == 0));
   }
 
@@ -250,9 +251,13 @@ public final class LiveWait implements AutoCloseable {
 
   /** A lane may still be live for an earlier table of that name, or under earlier settings. */
   private boolean isLive(LaneProgress lane, Session.Listing table) {
+    if (lane.relation() != table.relation() || !config.hasItsEvents(lane, table.parents())) {
+      return false;
+    }
+    if (lane.state() == TableState.STREAMING) {
+      return lane.eventsTo() == null;
+    }
     return lane.state() == TableState.LIVE
-        && lane.relation() == table.relation()
-        && config.hasItsEvents(lane, table.parents())
         && config
             .settings(table.name(), table.parents(), List.of(lane), evolves)
             .areInForce(lane.settings());

@@ -485,8 +485,11 @@ public final class PurgePlan {
     return now.size() == table.lanes()
         && firstSeqs(now).equals(firstSeqs(lanes))
         && now.stream()
-            .allMatch(
-                lane -> !lane.retracting() && (isCopying(lane) || lane.state() == TableState.LIVE));
+            .allMatch(lane ->
+                !lane.retracting()
+                    && (isCopying(lane)
+                        || lane.state() == TableState.LIVE
+                        || lane.state() == TableState.STREAMING));
   }
 
   private static List<Long> firstSeqs(List<LaneProgress> lanes) {

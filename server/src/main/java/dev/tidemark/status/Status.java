@@ -39,7 +39,7 @@ public record Status(
 
   /** A table's states, as users see them. */
   public static final List<String> STATES =
-      List.of("live", "copying", "repairing", "pending", "failed");
+      List.of("live", "streaming", "copying", "repairing", "pending", "failed");
 
   private static final JsonMapper JSON =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
@@ -80,8 +80,9 @@ public record Status(
       return recopy == null ? null : "read again because " + recopy.reason();
     }
 
+    /** A table that is never read has nothing to wait for either. */
     public boolean live() {
-      return state.equals("live");
+      return state.equals("live") || state.equals("streaming");
     }
 
     public boolean failed() {

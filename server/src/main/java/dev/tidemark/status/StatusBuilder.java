@@ -40,6 +40,7 @@ final class StatusBuilder {
           TableState.REPAIRING,
           TableState.COPYING,
           TableState.RETIRED,
+          TableState.STREAMING,
           TableState.LIVE);
 
   private final List<Optional<ShardProgress>> shards;
@@ -177,7 +178,7 @@ final class StatusBuilder {
               estimatedRows
                   * map.chars().filter(cell -> cell == CopyMap.COVERED).count()
                   / Math.max(1, map.length());
-          case COPYING, PENDING, FAILED, RETIRED -> sum(own, LaneProgress::copiedRows);
+          case COPYING, PENDING, STREAMING, FAILED, RETIRED -> sum(own, LaneProgress::copiedRows);
         };
     Optional<String> stall =
         placement.shards().stream().flatMap(shard -> stall(shard).stream()).findFirst();

@@ -113,16 +113,21 @@ public final class Verifier {
     this.budgetBytes = budgetBytes;
   }
 
-  /** Verifies every captured table, and names any included one that is not captured in time. */
-  public List<Finding> verifyAll(Predicate<TableName> included) {
+  /**
+   * Verifies every captured table that has rows to compare, and names any included one that is not
+   * captured in time.
+   */
+  public List<Finding> verifyAll(
+      Predicate<TableName> included, Predicate<TableName> hasOnlyEvents) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       Set<TableName> absent = new HashSet<>();
       try (Session session = access.control().connect()) {
         session.list().stream().map(Session.Listing::name).filter(included).forEach(absent::add);
       }
-      List<Placement> tables = access.control().tables(List.of());
+      List<Placement> tables = new ArrayList<>(access.control().tables(List.of()));
       tables.forEach(table -> absent.remove(table.table()));
+      tables.removeIf(table -> hasOnlyEvents.test(table.table()));
       if (absent.isEmpty() || System.nanoTime() > deadlineNanos) {
         absent.forEach(name -> conclude(new Finding.Unverified(name, whyNotLive(List.of()))));
         return verify(tables);
@@ -373,7 +378,10 @@ public final class Verifier {
 
   private static boolean hasStopped(List<LaneProgress> lanes) {
     return lanes.stream()
-        .anyMatch(lane -> lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED);
+        .anyMatch(lane ->
+            lane.state() == TableState.FAILED
+                || lane.state() == TableState.RETIRED
+                || lane.state() == TableState.STREAMING);
   }
 
   private static Optional<LaneProgress> failure(List<LaneProgress> lanes) {
@@ -383,6 +391,9 @@ public final class Verifier {
   private static String whyNotLive(List<LaneProgress> lanes) {
     if (Ask.awaitsAStop(lanes)) {
       return "it has failed, and tidemark status will say why once all its lanes have stopped";
+    }
+    if (lanes.stream().anyMatch(lane -> lane.state() == TableState.STREAMING)) {
+      return "it has copy = false, so there are no rows to compare";
     }
     return failure(lanes)
         .or(() -> lanes.stream().filter(lane -> lane.state() != TableState.LIVE).findFirst())

@@ -5,7 +5,7 @@ const POLL_MILLIS = 2000;
 const HISTORY_MILLIS = 15 * 60 * 1000;
 const RATE_SAMPLES = 5;
 const PAGE_ROWS = 100;
-const STATES = ["failed", "copying", "repairing", "pending", "live"];
+const STATES = ["failed", "copying", "repairing", "pending", "streaming", "live"];
 const CELLS = { "#": "copied", "+": "begun", ">": "reading" };
 
 const view = { status: null, history: [], state: "all", tables: PAGE_ROWS, nodes: PAGE_ROWS };
@@ -77,7 +77,7 @@ function card(id, figure, field, note) {
 function drawCards(status) {
   const now = view.history.at(-1);
   const left = sum(status.tables, (table) => table.rows_left);
-  const live = status.tables.filter((table) => table.state === "live").length;
+  const live = status.tables.filter((table) => ["live", "streaming"].includes(table.state)).length;
   const tables = `${count(live)} of ${count(status.tables.length)} live`;
   card("copy", left ? percent(sum(status.tables, (table) => table.copied_rows), left) : tables, "copyRate", () =>
     left && now.copyRate ? `${count(now.copyRate)} rows/s, ${time((left / now.copyRate) * 1000)} left` : "");

@@ -192,7 +192,9 @@ public final class Progress {
         if (!whole.contains(lanes.shards().get(lane))) {
           return Optional.of(name + " awaits a full report");
         }
-        if (!latest.live() || place.epoch() < leastEpoch || place.pos() < pos) {
+        boolean isSteady =
+            latest.live() || (latest.streaming() && latest.eventsTo() == Long.MAX_VALUE);
+        if (!isSteady || place.epoch() < leastEpoch || place.pos() < pos) {
           return Optional.of(
               "%s is %s at pos %d of epoch %d, and the source is at %d"
                   .formatted(name, latest.state(), place.pos(), place.epoch(), pos));

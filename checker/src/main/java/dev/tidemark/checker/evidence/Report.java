@@ -68,6 +68,10 @@ public record Report(
         && eventsTo == other.eventsTo;
   }
 
+  public boolean streaming() {
+    return state.equals("streaming");
+  }
+
   boolean copying() {
     return state.equals("copying") || state.equals("repairing");
   }

@@ -100,6 +100,9 @@ public final class Timeline {
     if (restarted || !running) {
       begin(report.previousPos() + 1, Promise.UNSURE, owed);
     }
+    if (report.streaming()) {
+      begin(Math.max(report.pos(), report.generation()), Promise.UNSURE, true);
+    }
     if (running) {
       Promise promise = report.live() ? Promise.LIVE : Promise.COPYING;
       begin(Math.max(report.pos(), report.generation()), promise, owed || !report.waiting());

@@ -114,7 +114,9 @@ public final class DigestEvidence implements Evidence {
           findings.add(table.name(), output.disorder);
         }
       }
+      Report last = table.lanes().getFirst().latest();
       if (table.exists()
+          && (last == null || !last.streaming())
           && !table.left()
           && (rows != source.rows || identities != source.identities)) {
         findings.add(table.name(), differ(source.rows, rows));

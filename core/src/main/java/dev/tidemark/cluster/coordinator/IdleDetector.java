@@ -44,7 +44,7 @@ public final class IdleDetector {
   private static boolean isSettled(LaneProgress lane) {
     return switch (lane.state()) {
       case PENDING, COPYING, REPAIRING -> false;
-      case LIVE, FAILED, RETIRED -> true;
+      case LIVE, STREAMING, FAILED, RETIRED -> true;
     };
   }
 }

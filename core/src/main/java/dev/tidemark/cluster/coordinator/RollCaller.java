@@ -64,7 +64,7 @@ public final class RollCaller {
         && switch (lane.state()) {
           case PENDING, RETIRED -> false;
           case FAILED -> lane.hasFailedFor(table.relation());
-          case COPYING, REPAIRING, LIVE -> lane.relation() == table.relation();
+          case COPYING, REPAIRING, LIVE, STREAMING -> lane.relation() == table.relation();
         };
   }
 }

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane's copy or repair in one generation: what is covered, and which chunks count. */
 final class LaneCopy implements CopyView, AutoCloseable {
-  private static final long UNKNOWN = Long.MAX_VALUE;
 
   /** What a read is to stage. */
   enum Mode {
@@ -84,7 +83,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
               && (terms.mode() == Mode.FRESH
                   || (terms.mode() == Mode.REPAIR && capture.shape().key().isEmpty()));
       boolean readsNothing = terms.mode() == Mode.RETRACT;
-      long barrier = readsNothing ? 0 : UNKNOWN;
+      long barrier = readsNothing ? 0 : Barrier.UNKNOWN;
       return new Saved(
           terms,
           barrier,
@@ -306,9 +305,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
    */
   void heartbeat(Mark.Heartbeat heartbeat) {
     windows.logged(heartbeat.token());
-    if (barrier == UNKNOWN && heartbeat.since() >= terms.generation()) {
-      barrier = shard.transaction.txid();
-    }
+    barrier = Barrier.after(barrier, terms.generation(), heartbeat, shard.transaction.txid());
     pastBarrier |= heartbeat.token().seesAllBelow(barrier);
   }
 

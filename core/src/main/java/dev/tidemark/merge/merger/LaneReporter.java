@@ -24,7 +24,14 @@ final class LaneReporter {
             : lane.output.isStarted() && !lane.output.hasOnlyItsDebt()
                 ? lane.output.capture()
                 : null;
-    long relation = capture == null || lane.retraction() != null ? 0 : capture.shape().relation();
+    boolean streams =
+        capture == null
+            && lane.hasTable()
+            && !lane.table().capture().isCopied()
+            && !lane.output.isInherited();
+    Shape shape =
+        streams ? lane.table().capture().shape() : capture == null ? null : capture.shape();
+    long relation = shape == null || lane.retraction() != null ? 0 : shape.relation();
     boolean disowned =
         lane.owesDeletes() || (lane.output.isInherited() && !(lane.work() instanceof Work.Retired));
     return new LaneProgress(
@@ -32,7 +39,7 @@ final class LaneReporter {
         lane.index,
         lane.state(),
         relation,
-        capture == null ? 0 : capture.shape().layout(),
+        shape == null ? 0 : shape.layout(),
         capture == null ? null : capture.settings(),
         lane.generation(),
         emitted.seq(),

@@ -67,9 +67,19 @@ final class LaneStarter {
     LaneOutput output = lane.output;
     Capture next = start.capture();
 
+    if (!next.isCopied() && (output.isStarted() || output.isInherited())) {
+      // The coordinator had yet to hear of that, and will start the table with a copy.
+      return;
+    }
     Optional<String> objection = output.obstacle().or(() -> schemaObjection(lane, start));
     if (objection.isPresent()) {
       lane.stop(objection.get());
+      return;
+    }
+    if (!next.isCopied()) {
+      follow(lane, start);
+      output.describe(next);
+      lane.move(new Work.Streaming(Barrier.UNKNOWN));
       return;
     }
     // A start that is turned down must not leave other lanes' rows to pass for this one's.

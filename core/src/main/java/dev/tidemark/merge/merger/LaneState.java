@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.progress.TableState;
@@ -425,6 +426,17 @@ final class LaneState {
     }
   }
 
+  /** Closes the gap of a late start once the transactions that were open then have ended. */
+  void streamThrough(Mark.Heartbeat heartbeat) {
+    if (work instanceof Work.Streaming(long known) && events instanceof Events.Joining) {
+      long barrier = Barrier.after(known, generation, heartbeat, shard.transaction.txid());
+      work = new Work.Streaming(barrier);
+      if (heartbeat.token().seesAllBelow(barrier)) {
+        note(Events.Simple.BARRIER);
+      }
+    }
+  }
+
   /** Begins a generation that deletes its rows. */
   void beginRetraction() {
     dropCopies();
@@ -504,6 +516,7 @@ final class LaneState {
                   && events instanceof Events.Steady
                   && output.rows() == Rows.STANDING
                   && output.count() instanceof Count.Exact;
+          case Work.Streaming _ -> idle && events.following() && !output.isStarted();
           case Work.Retired _ -> idle && !events.following();
         };
     if (!consistent) {

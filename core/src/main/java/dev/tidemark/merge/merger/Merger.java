@@ -456,6 +456,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void heartbeat(Mark.Heartbeat heartbeat) {
     for (LaneState lane : lanes.all()) {
+      lane.streamThrough(heartbeat);
       LaneCopy copy = lane.copy();
       if (copy != null) {
         lane.unreported |= !copy.isPastBarrier();

@@ -59,6 +59,8 @@ final class TableEvents {
                   && lane.follows(row.relation())
                   && lane.mayHaveLeft(row.relation()) ->
               "will be read again, as it changed before the upgrade had found it still attached";
+          case Work.Pending _ when before instanceof Work.Streaming ->
+              "will be started again, as " + cause(entry);
           case Work.Pending _ -> "will be read again, as " + cause(entry);
           case Work.Copying _ when lane.retraction() != null ->
               "has its emitted rows deleted one by one";
@@ -70,6 +72,11 @@ final class TableEvents {
                   .formatted(
                       before.state() == TableState.REPAIRING ? "repair" : "copy",
                       lane.output.emitter.save().digest().rows());
+          case Work.Streaming _ ->
+              "is streaming to its events topic"
+                  + (lane.events() instanceof Events.Joining
+                      ? "; its changes so far may have no events"
+                      : "");
           case Work.Failed failed -> "has failed: " + failed.reason();
           case Work.Retired _
               when entry instanceof Entry.Marked(long _, Mark.Retire retire)

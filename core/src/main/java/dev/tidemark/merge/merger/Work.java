@@ -26,6 +26,13 @@ sealed interface Work {
   record Live() implements Work {}
 
   /**
+   * It follows a table that has only an events topic.
+   *
+   * @param barrier as {@link Barrier#after} gives it
+   */
+  record Streaming(long barrier) implements Work, Move {}
+
+  /**
    * Its topic stands still.
    *
    * @param retry whether it ends by itself once the source accepts the table
@@ -65,6 +72,7 @@ sealed interface Work {
     return switch (move) {
       case Failed failed -> failed;
       case Retired retired -> retired;
+      case Streaming streaming -> streaming;
       case Step.FREEZE -> active() ? new Pending(false) : this;
       case Step.APPROVE -> this instanceof Retired ? this : new Pending(true);
       case Step.REOPEN -> this instanceof Pending ? this : new Pending(false);
@@ -80,7 +88,7 @@ sealed interface Work {
   }
 
   default boolean active() {
-    return this instanceof Copying || this instanceof Live;
+    return this instanceof Copying || this instanceof Live || this instanceof Streaming;
   }
 
   default boolean approved() {
@@ -96,6 +104,7 @@ sealed interface Work {
       case Pending _ -> TableState.PENDING;
       case Copying(boolean repairing) -> repairing ? TableState.REPAIRING : TableState.COPYING;
       case Live _ -> TableState.LIVE;
+      case Streaming _ -> TableState.STREAMING;
       case Failed _ -> TableState.FAILED;
       case Retired _ -> TableState.RETIRED;
     };

@@ -381,6 +381,11 @@ public record LaneProgress(
     return settings != null && state != TableState.RETIRED;
   }
 
+  /** Whether it has been started in its table's own topic, or owes rows there. */
+  public boolean usesItsTopic() {
+    return settings != null || inherited();
+  }
+
   public boolean hasRowsInKeyedSinks() {
     return digest.rows() != 0 && settings != null && settings.format().hasKeyedSinks();
   }

@@ -7,6 +7,8 @@ public enum TableState {
   COPYING,
   REPAIRING,
   LIVE,
+  /** Its changes go to its events topic, and it is never read. */
+  STREAMING,
   FAILED,
   /** Dropped, or no longer included. */
   RETIRED;

@@ -1,5 +1,6 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.row.RowHasher;
 import java.util.Collections;
@@ -87,10 +88,17 @@ public record Capture(
         events);
   }
 
+  /** Whether the table is read, and has records in its own topic. */
+  @JsonIgnore
+  public boolean isCopied() {
+    return events == null || !events.only();
+  }
+
   /** The placements in whose topics it has records: its own, and that of any events. */
   public Stream<Placement> topics() {
     return Stream.concat(
-        Stream.of(placement), Stream.ofNullable(events).map(own -> own.placement(placement)));
+        Stream.of(placement).filter(_ -> isCopied()),
+        Stream.ofNullable(events).map(own -> own.placement(placement)));
   }
 
   public Capture notByPage() {

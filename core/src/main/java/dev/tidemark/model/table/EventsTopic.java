@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shared whether the topic holds many tables, in one partition per shard
  * @param pipeline the name that debezium records give; null in json
+ * @param only whether the table is never read, and gets no topic of its own
  */
 public record EventsTopic(
     String topic,
@@ -17,10 +18,17 @@ public record EventsTopic(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean debeziumSchemas,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tombstones,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean only) {
   public EventsTopic withTopic(String other) {
     return new EventsTopic(
-        other, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline);
+        other, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline, only);
+  }
+
+  /** For a table that has its own topic too. */
+  public EventsTopic besideACopy() {
+    return new EventsTopic(
+        topic, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline, false);
   }
 
   /** As if the events were a table with one lane, in the shard of this table's first. */

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 class EventsWriterTest {
   private static final Capture PLAIN = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
   private static final Capture TABLE =
-      PLAIN.withEvents(new EventsTopic("t.events", false, Format.JSON, false, false, false, null));
+      PLAIN.withEvents(
+          new EventsTopic("t.events", false, Format.JSON, false, false, false, null, false));
 
   private ScriptedMerger shard;
 

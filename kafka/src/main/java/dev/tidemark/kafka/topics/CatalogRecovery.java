@@ -142,7 +142,7 @@ public final class CatalogRecovery {
         shard,
         record ->
             ProgressJson.decode(record.value().toArray()).lanes().stream()
-                .filter(lane -> lane.settings() != null)
+                .filter(lane -> lane.settings() != null || lane.events() != null)
                 .forEach(lane -> found.add(lane.placement())));
     return found;
   }

@@ -54,17 +54,17 @@ final class DecisionWriter {
   void file(List<Decision> chosen, long nowMillis) {
     List<Decision> decisions = new ArrayList<>(chosen);
     decisions.removeIf(this::isOutdated);
-    Set<TableName> overtaken = placements.admit(captures(decisions));
+    Set<TableName> overtaken =
+        placements.admit(captures(decisions).stream().filter(Capture::isCopied).toList());
     decisions.removeIf(decision -> overtaken.contains(decision.placement().table()));
     decisions.removeIf(decision -> !isRouted(decision));
     List<Capture> captures = captures(decisions);
     topics.expectStarts(captures);
+    List<Placement> needed = captures.stream().flatMap(Capture::topics).toList();
     waiting.add(
         new PendingDecisions(
             decisions,
-            captures.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : topics.create(captures.stream().flatMap(Capture::topics).toList())));
+            needed.isEmpty() ? CompletableFuture.completedFuture(null) : topics.create(needed)));
     while (waiting.size() > MOST_WAITING
         || (!waiting.isEmpty() && waiting.getFirst().topicsCreated().isDone())) {
       conclude(waiting.removeFirst(), nowMillis);
@@ -78,11 +78,15 @@ final class DecisionWriter {
     }
   }
 
-  /** A table that moves is not admitted yet, and a new epoch may have forgotten its relation. */
+  /**
+   * A table that moves, or is not copied, is not admitted, and a new epoch may have forgotten its
+   * relation.
+   */
   private boolean isRouted(Decision decision) {
     return !(decision.mark() instanceof Mark.Start start)
-        || !placements.isLeaving(start.capture().name())
-        || placements.relate(start.capture().name(), start.relation());
+        || (start.capture().isCopied() && !placements.isLeaving(start.capture().name()))
+        || (placements.relate(start.capture().name(), start.relation())
+            && !placements.hasLeft(start.placement()));
   }
 
   private boolean isOutdated(Decision decision) {

@@ -138,7 +138,7 @@ final class Departures {
   private static boolean isEmitting(LaneProgress lane) {
     return switch (lane.state()) {
       case COPYING, REPAIRING, LIVE -> true;
-      case PENDING, FAILED, RETIRED -> false;
+      case PENDING, STREAMING, FAILED, RETIRED -> false;
     };
   }
 

@@ -146,14 +146,20 @@ final class MarkChooser {
         && !confirmed(table, shape)) {
       return new Decision(table.placement(), null, 0);
     }
+    boolean streams = table.streams(config);
     List<Integer> chunkColumns;
     try {
-      chunkColumns = ChunkColumns.choose(shape, config.table(table.name()).chunkColumn());
+      chunkColumns =
+          streams
+              ? List.of()
+              : ChunkColumns.choose(shape, config.table(table.name()).chunkColumn());
     } catch (TableException e) {
       return refuse(table, String.valueOf(e.getMessage()));
     }
     Dealing dealing =
-        Dealings.applyTo(config, table.placement(), shape) ? table.record().dealing() : null;
+        !streams && Dealings.applyTo(config, table.placement(), shape)
+            ? table.record().dealing()
+            : null;
     if (dealing != null && dealing.outgrown()) {
       return refuse(table, Dealings.objection(table.record()).orElseThrow());
     }
@@ -161,7 +167,8 @@ final class MarkChooser {
         dealing == null ? table.record().hashesFor(shape, settings) : dealing.hashes(shape);
     // A source that could not tell some pages may not tell the next either.
     boolean byPage =
-        table.lanes().stream().noneMatch(lane -> lane.recopy() == Recopy.PAGES)
+        !streams
+            && table.lanes().stream().noneMatch(lane -> lane.recopy() == Recopy.PAGES)
             && goesByPage(table.listing(), shape, settings, chunkColumns);
     Capture capture =
         new Capture(
@@ -171,9 +178,13 @@ final class MarkChooser {
             byPage ? List.of() : chunkColumns,
             hashes,
             byPage,
-            config.reservedEvents(table.record(), parents).orElse(null));
+            config
+                .reservedEvents(table.record(), parents)
+                .map(events -> streams ? events : events.besideACopy())
+                .orElse(null));
     // A table that moves first gets its new lanes, so that its events go on.
     if (settings.ignoresDrops()
+        && !streams
         && capture.sinkKey().isEmpty()
         && table.record().leaving() == null) {
       return refuse(

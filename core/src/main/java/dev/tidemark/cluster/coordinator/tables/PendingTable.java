@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.config.Config;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
@@ -17,6 +18,12 @@ record PendingTable(
 
   Placement placement() {
     return record.placement();
+  }
+
+  /** Whether it is to have only an events topic. One that has been copied goes on as it began. */
+  boolean streams(Config config) {
+    return config.asksOnlyForEvents(placement(), listing.parents())
+        && lanes.stream().noneMatch(LaneProgress::usesItsTopic);
   }
 
   long basis() {

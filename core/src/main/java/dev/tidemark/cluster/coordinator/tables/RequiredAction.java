@@ -76,6 +76,12 @@ enum RequiredAction {
         case FAILED -> {
           return RETRY;
         }
+        case STREAMING -> {
+          if (lane.relation() != listing.relation()
+              || lanes.stream().anyMatch(LaneProgress::usesItsTopic)) {
+            return START;
+          }
+        }
         case COPYING, REPAIRING, LIVE -> {
           if (lane.relation() != listing.relation() || !settings.areInForce(lane.settings())) {
             return START;

@@ -274,10 +274,11 @@ public final class TableReconciler implements AutoCloseable {
                 table, lanes, config.settings(table.name(), table.parents(), lanes, evolves));
         if (need == RequiredAction.AUDIT
             && !lanes.stream().allMatch(lane -> config.hasItsEvents(lane, table.parents()))) {
-          need = RequiredAction.REDIRECT;
+          need = lanes.getFirst().usesItsTopic() ? RequiredAction.REDIRECT : RequiredAction.START;
         }
         if (need == RequiredAction.AUDIT
-            && (topics.refusal(placement).isPresent() || gateKeeper.objects(table.relation()))) {
+            && ((lanes.getFirst().usesItsTopic() && topics.refusal(placement).isPresent())
+                || gateKeeper.objects(table.relation()))) {
           need = RequiredAction.RETRY;
         }
         if (need != RequiredAction.NOTHING
@@ -406,6 +407,10 @@ public final class TableReconciler implements AutoCloseable {
               gateKeeper.review(
                   table.listing().relation(),
                   descriptions.getOrDefault(table.name(), new Description.Dropped()));
+          if (table.streams(config)) {
+            // The other reviews guard its own topic.
+            return markChooser.choose(table, description, binding, () -> names);
+          }
           Decision decision =
               markChooser.choose(
                   table,

@@ -96,7 +96,7 @@ public final class Widening {
 
   private static boolean follows(LaneProgress lane, Listing table) {
     return switch (lane.state()) {
-      case COPYING, REPAIRING, LIVE -> lane.relation() == table.relation();
+      case COPYING, REPAIRING, LIVE, STREAMING -> lane.relation() == table.relation();
       case PENDING, FAILED, RETIRED -> false;
     };
   }
