@@ -101,6 +101,8 @@ With one brake for all, the primary's checkpoints stopped reads on a standby, an
 node would need no messages, but its control periods would not coincide with the other nodes'. So the coordinator runs one for each server. Its sign on a standby is how long
 received log waits for replay. The age of the last replayed commit was turned down, as it includes the difference between two clocks.
 
+On 80 machines the primary's brake still held back reads of the store's replicas. The store's sessions named the primary for every read, which c0eff3f6 has mended.
+
 ## What it cannot see
 Writers are sampled 20 times a second. With three in a transaction on average, a round is uncertain by a quarter, and a rise of the mean by less than
 about 15% is seldom proved. Time that writers spend queued in the application is not seen at all, so a source that is overloaded by itself

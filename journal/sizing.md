@@ -27,6 +27,25 @@ At default settings a table had one partition and a pipeline had 8 shards, whate
 | Each node lists the source before it creates the topics | A thousand nodes that start together would pass `max_connections`. |
 | The topics begin with 8, and the coordinator has the pipeline [grow](growth.md) before it places a table | Chosen. The catalog makes racing coordinators agree. If Kafka adds no partitions for two minutes, the copy begins with what there is. It cost over 130 s for 64 shards on 48 brokers, until new shards were opened side by side. |
 
+Since 0.8.0 [one node chooses them before the topics are made](quick-start-up.md), and growth is what it falls back on.
+
+## Connections follow the data too
+
+With a default of 16 connections there were 10 readers, and so at most 16 shards for any database. But the limit is also a promise to the administrator, which the role's `CONNECTION LIMIT` enforces.
+
+| option | verdict |
+|---|---|
+| A higher fixed default | PostgreSQL's default is 100 connections for everybody. |
+| More shards than the readers can feed | Each costs commits for good, and the readers would bind. |
+| The role's limit, whatever it is | A generous one would be taken in full after an upgrade, and a superuser has none. |
+| **The least of what the data calls for, what the server can spare, and the role's limit (chosen)** | Up to 64 GB nothing changes. An existing role keeps its 15 until an administrator runs the script again. |
+
+- The data calls for 10 readers up to 64 GB, and twice as many for twice as much, up to 160. The steps keep `check` from asking for a new limit every week.
+- The server spares half of the places that others leave free. The coordinator looks every 10 s, so the cluster gives places back when the application takes more.
+- PostgreSQL does not tell its cores. `max_worker_processes` stands for them, at two readers each. **That is a guess, and was not measured.** An untuned server thus gets 22 connections, however large it is.
+- The low default had also kept 128 shards off a single broker. So there are now at most 4 shards for each broker, or 16.
+- A new coordinator keeps its predecessor's readers until it has asked the source. Otherwise each takeover would retire all but ten.
+
 ## What it broke
 
 - **Size alone was a wrong guess.** It gave 128 shards to any database over 512 GB, also on one node and one broker. There, 500 writes/s cost the node 2.2 cores and the broker 3.2, with a median lag of 1 s (one run, on a busy machine).
@@ -43,8 +62,13 @@ At default settings a table had one partition and a pipeline had 8 shards, whate
 It counted 250 topics a second, which one broker does. On many machines 4,007 replicated topics took three minutes, so it now counts 25 for those.
 That run took 8 minutes under 60,000 writes/s, and would be forecast at 3: writers are still left out.
 
+For brokers that replicate, it also counts the links from followers to leaders. A link carries its smaller socket buffer in each round trip, each follower gets 0.81 bytes for a byte of rows, and links were in use for 63% of the time.
+Those two numbers come from three stock brokers behind a delaying proxy, which copied 59 MB/s at 5 ms and 32 MB/s at 10 ms under 0.7.0. So the formula is fitted to those runs, and no other has tested it.
+The round trip is that of TCP's handshake from where `check` runs. A broker's own rate went from 25 to 50 MB/s, as the 25 had been measured where the links bound.
+
 `status` goes by what each node reports: whether a cap held its readers, how full its cores are, and how much of the time its readers were in the source.
-Kafka is named when none of those is full, since a reader rests only while its chunks wait for Kafka.
+Kafka used to be named whenever none of those was full. That was wrong in a crawl beside 4,000 topics, where the planners held the copy back for the sake of the lag. So the shards' lags now tell that case, a shard that trails, and too few partitions from the brokers' rate.
+A cap is named only if the capped servers serve at least half of the bytes. `status` still cannot name the slow broker behind a trailing shard.
 
 ## Untidy tables
 
