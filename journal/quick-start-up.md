@@ -48,8 +48,8 @@ Each figure is one run. The hosts of the 80 machines were busier in the second.
 | Leaders, the choice of shards and the comparison, which were not timed apart | 80 machines, first rows | 96 s | 24 s |
 | The same | 10 nodes and 12 brokers, first rows | | 11 s, and 23 s beside a saturated broker |
 | Working copies | The trial, until the first tables had started | 17 s | 14, 10 and 12 s |
-| Shared reads of the catalog | 40 ms and 16 shards, from the coordinator's start to its first look at the tables | 11 s | 3 s |
-| | The same, until the relay ran | 11.5 s | 7.5 s |
+| Shared reads of the catalog | 40 ms and 16 shards, from the coordinator's start to its first look at the tables | about 11 s | about 4 s |
+| | The same, until the relay ran | about 11 s | about 8 s |
 | | The same run, until the table was placed | 40 s | **43 s: no gain.** Why it was placed so late was not traced. |
 
 In the run of 24 s, the coordinator waited about 7 s for the catalog's lock. The shared reads came after it.
