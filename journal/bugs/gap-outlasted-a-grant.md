@@ -37,4 +37,10 @@ Such a description now gives only its grants, by column id, to the gate as it st
 
 **What is left.** The message must have seen the gate close, as nothing is kept from before that. And it names only the tables that the schema had then. The simulator has no prepared transactions, so only the tests below run any of this.
 
+**Not built: to bring the message up to its commit by [the copies of messages](../message-copies.md).** At `PREPARE` the trigger would describe every table whose grants the transaction has touched, and name its schemas.
+At the commit the relay would fold the copies of all that the snapshot missed, as it does for a memo. Three things stand in the way, and each risks a leak where there is now a gap.
+- A migration can begin before the slot's `restart_lsn` and commit after the `PREPARE`, so copies would have to be kept by `catalog_xmin`.
+- A commit can be in the log before `restart_lsn` and still be unseen, so the relay must place every transaction that the snapshot missed.
+- The copies of a transaction that has turned read-only are gone once it is confirmed, which would leave a corner open.
+
 **Tests.** `UnlockedArrivalsIT.aGrantThatComesBackEndsItsGap`, `RegrantsIT` and `LaterCommitsIT.theGapOfARevokeEndsAtTheGrant`.

@@ -25,7 +25,8 @@ So there is one rule: unless `new-epoch` finds a left-out name with its id, it r
 | The remedy waits for no suspect. | A suspect cannot pay its debt, and a new leaf waits for all debts of its family. So a start that only fails or deletes passes that barrier (`PendingTable.holdsUpSuspects`). |
 | Two left-out partitions that suspect each other can both be freed. | Each deletes its rows first, and is then held like any suspect. |
 
-Whether a name still has rows goes by its latest report, of an ended lane or a present one. That replaced three special cases for blank and closed lanes.
+Whether a name still has rows goes by its latest report, of an ended lane or a present one. That replaced the special cases for blank and closed lanes.
+Our first version also counted an ended lane that owed its rows, and so refused a renamed partition for a moment (seed 8226). About 5,000 runs with partitions showed no other failure.
 Partitions that are made later are no suspects. Nor are those that had been started, if the left-out one is known to have been dropped: its rows stood beside theirs before the restore too.
 
 **The price.** After a dump, one left-out partition with rows stops all its siblings, though every name is as it was. Bounds would have cleared them in most cases. But no record has those, a detach can change them, and a lost catalog would lose them.
