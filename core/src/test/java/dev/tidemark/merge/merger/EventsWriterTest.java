@@ -57,7 +57,7 @@ class EventsWriterTest {
   }
 
   @Test
-  void theyGoOnWithNoGapOrJumpWhenTheTablesOwnTopicIsLost() {
+  void eventsGoOnWithNoGapOrJumpWhenTheTablesOwnTopicIsLost() {
     shard.goLiveWithARow(TABLE);
     shard.merger.damage(List.of(TABLE.placement()), "lost", 0);
     shard.insert(TABLE);

@@ -387,13 +387,10 @@ public final class TableTopicSet {
       return List.of();
     }
     String topic = topics.names().partition(Topic.STAGING, 0).topic();
-    return brokerClients
-        .use(client -> TopicMetadata.describe(client, topic))
-        .partitionMetadata()
-        .stream()
+    return brokerClients.use(client -> TopicMetadata.replicas(client, topic)).entrySet().stream()
         .map(partition ->
             new ReplicaPlacement.Staging(
-                partition.replicaIds, byShard.getOrDefault(partition.partition(), 0L)))
+                partition.getValue(), byShard.getOrDefault(partition.getKey(), 0L)))
         .toList();
   }
 }

@@ -31,7 +31,7 @@ class CatalogLockTest {
       });
 
   @Test
-  void thoseWhoAskDuringACatchUpShareTheNextOne() throws Exception {
+  void callersWhoAskDuringACatchUpShareTheNextOne() throws Exception {
     Future<Integer> first = waitingRead();
     List<Future<Integer>> later = Stream.generate(this::waitingRead).limit(16).toList();
     permits.release(100);

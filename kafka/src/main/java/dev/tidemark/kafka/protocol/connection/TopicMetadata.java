@@ -34,6 +34,15 @@ public final class TopicMetadata {
     return answer.topicMetadata().iterator().next();
   }
 
+  /** Each partition's replicas, the preferred leader first. Empty if one broker lacks the topic. */
+  public static Map<Integer, List<Integer>> replicas(BrokerClient brokerClient, String topic) {
+    Map<Integer, List<Integer>> replicas = new HashMap<>();
+    describe(brokerClient, topic)
+        .partitionMetadata()
+        .forEach(one -> replicas.put(one.partition(), one.replicaIds));
+    return replicas;
+  }
+
   /** The topic's id, if one broker knows the topic with at least so many partitions. */
   public static Optional<Uuid> id(BrokerClient brokerClient, String topic, int partitions) {
     return Optional.of(describe(brokerClient, topic))
