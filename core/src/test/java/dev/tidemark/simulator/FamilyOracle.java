@@ -169,6 +169,7 @@ final class FamilyOracle implements Judge {
     if (sent.early()) {
       return;
     }
+    require(setup.copies(), "a record in the topic of a table with copy = false: %s", sent);
     records(sent.id()).add(sent);
     edges.check(sent);
     require(

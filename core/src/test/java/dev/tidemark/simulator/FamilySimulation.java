@@ -45,7 +45,7 @@ final class FamilySimulation {
     world = new World(seed);
     setup = Setup.drawFamilies(world);
     setup = seed % 3 == 2 ? setup.edited(setup.toml()) : setup;
-    setup = setup.withEvents(seed % 13 < 4);
+    setup = setup.withEvents(seed % 13 < 5).copying(seed % 13 != 4);
     database = new Database(world);
     // It judges nothing here, and only takes note of faults and commands.
     Oracle faults = new Oracle(world, database, setup.canTruncate());
@@ -111,8 +111,13 @@ final class FamilySimulation {
     trees.restoreKeys();
     resume();
     settle();
-    oracle.settled(setup.toml().contains(Growing.WIDER) ? Growing.WIDER : "simulated.");
-    if (setup.toml().contains(Growing.WIDER) && !losses.hasLost && database.expiredMicros < 0) {
+    if (setup.copies()) {
+      oracle.settled(setup.toml().contains(Growing.WIDER) ? Growing.WIDER : "simulated.");
+    }
+    if (setup.copies()
+        && setup.toml().contains(Growing.WIDER)
+        && !losses.hasLost
+        && database.expiredMicros < 0) {
       oracle.checkGivenUp(trees.altered);
     }
     // A pending table's truncate is a gap, as is a mark that meets DDL. A move by itself is none.
@@ -241,7 +246,9 @@ final class FamilySimulation {
           || !record.parents().equals(table.parents)
           || active.stream()
                   .filter(lane -> lane.placement().id().equals(record.placement().id()))
-                  .filter(lane -> lane.state() == TableState.LIVE && lane.relation() == table.id)
+                  .filter(lane ->
+                      lane.state() == (setup.copies() ? TableState.LIVE : TableState.STREAMING))
+                  .filter(lane -> lane.relation() == table.id && lane.eventsTo() == null)
                   .count()
               != record.placement().lanes()) {
         return false;

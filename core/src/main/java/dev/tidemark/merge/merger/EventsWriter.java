@@ -90,8 +90,9 @@ final class EventsWriter {
 
   /** Ends the lane's events at the present position. */
   void release() {
-    if (owed != null) {
-      Lane to = lane.hasTable() ? lane.table().events() : null;
+    // Until the lane has a table, nothing says whether that will have an events topic.
+    if (owed != null && lane.hasTable()) {
+      Lane to = lane.table().events();
       if (to == null || isHandedOver) {
         // A lane that takes up an events topic later announces a gap of its own.
         owed = null;

@@ -85,6 +85,17 @@ class EventsWriterTest {
   }
 
   @Test
+  void aNamesakesTopicShowsTheGapOfATableThatWasNeverFollowed() {
+    shard.mark(new Mark.Refuse(TABLE.placement(), 0, "refused", true, 77));
+    shard.mark(new Mark.Retire(TABLE.placement(), shard.pos, false, Mark.Retire.Cause.GONE, null));
+    long retiredPos = shard.pos;
+    shard.reopen();
+    shard.mark(new Mark.Created(TABLE, false, false, false, null));
+
+    assertThat(shard.events).containsExactly("gap 1 from 0 to " + retiredPos);
+  }
+
+  @Test
   void aGapRecordIsNoChangeToARepairButAnEventIs() {
     shard.goLiveWithARow(TABLE);
     shard.gapTo(shard.pos + 50);
