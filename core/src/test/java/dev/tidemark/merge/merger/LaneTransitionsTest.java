@@ -11,6 +11,7 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
@@ -58,12 +59,16 @@ class LaneTransitionsTest {
     FRESH_EMPTIED,
     RETIRE_EMPTIED,
     RETIRE_KEPT,
-    RETIRE_LEFT_OUT
+    RETIRE_LEFT_OUT,
+    STREAM
   }
 
   private static final Set<Step> STARTS = EnumSet.of(Step.START, Step.START_OTHER);
   private static final Set<Step> RETIREMENTS =
       EnumSet.range(Step.RETIRE_EMPTIED, Step.RETIRE_LEFT_OUT);
+
+  private static final EventsTopic ONLY_EVENTS =
+      new EventsTopic("p.t.events", false, Format.JSON, false, false, false, null, true);
 
   private record Reached(MergerState state, List<Step> path) {}
 
@@ -143,7 +148,7 @@ class LaneTransitionsTest {
     if (before.state() == TableState.FAILED && !before.retry() && !RETIREMENTS.contains(step)) {
       assertThat(after.seq()).as("a stopped lane's seq").isEqualTo(before.seq());
     }
-    if (step == Step.INSERT && shard.records.isEmpty()) {
+    if (step == Step.INSERT && shard.records.isEmpty() && shard.events.isEmpty()) {
       assertThat(after.eventsTo()).as("a change with no event").isNotNull();
     }
     boolean missed = was.events() instanceof Events.Missing missing && missing.claimant() == 0;
@@ -196,7 +201,8 @@ class LaneTransitionsTest {
           shard.mark(new Mark.Blocked(placement, 3 - relation, "no grant", false, null));
       case WATCH -> shard.mark(new Mark.Watch(placement, relation));
       case REFUSE -> shard.mark(new Mark.Refuse(placement, shard.pos, "unfit", true, relation));
-      case START -> shard.mark(shard.startOf(own));
+      case START -> shard.mark(shard.startOf(own.withEvents(null)));
+      case STREAM -> shard.mark(shard.startOf(own.withEvents(ONLY_EVENTS)));
       case START_OTHER ->
           shard.mark(new Mark.Start(other, 0, shard.pos, false, 0, 0, 0, true, true, 0));
       case SCANNED -> {
