@@ -70,3 +70,14 @@ Three runs each, in turns. A limit of 150 s ended them all before their checks. 
 - **Many shards beside a very slow Kafka still pass 5 s.** In a model of 64 shards and 32 MB/s, the first chunks wait 9.5 s, and later ones up to 6.8. A resting shard hears of the queue too seldom.
   Staggering the first chunks would pass the marked test and leave that, so it was not done. It takes one allowance for the whole cluster.
 - A merger still stops if its sender fills up with chunks that planners on other nodes have begun.
+
+## Tests that changed
+`InFlightLimitTest` now runs a model with a clock and a queue. Three of its demands are looser than they were, and each is a price of this design.
+
+| test | before | now | why |
+|---|---|---|---|
+| Eight shards that share a slow broker | The wait settles under 2.5 s | Under 4.5 s, and 5 s as each joins | The aim's ceiling rose from 2.2 to 3.4 s. **So where Kafka's bandwidth binds many shards, lag is over a second higher, for no more rows.** |
+| A round of waits of 5 s | 128 chunks fall to 1 | To 32 | An outage must not cost a whole new ramp. A Kafka that stays that slow takes more rounds to answer. |
+| A shard that starts behind a queue adds nothing | At 3 s | At 3.5 s | At 3 s it must now grow, which is the bug that was closed. |
+
+The tests of the two rules that were removed went with them. `LagShareTest` has a table that is a tenth ahead where it had four tenths, as the share now falls with the fourth power.
