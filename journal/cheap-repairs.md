@@ -56,3 +56,30 @@ The tokens stay with the scan's window, and so in checkpoints. A scan therefore 
 | One for each piece | At 6 TB a piece is 12 GB, and two minutes of one snapshot. |
 
 A first copy that met an unknown page used to end as a repair, which needed none. That way out must stay, or a source whose look-ups always fail would repair for ever. So the cause `pages` keeps the next start from going by page.
+
+## Figures
+
+A keyed table of 190-byte rows had 0.01% of them changed in a gap, beside an untouched table a tenth of its size. PostgreSQL 18, one broker and one node shared three cores. Each cell is one run, and `verify` found each exact.
+
+| | 400,000 rows, before | after | 4,000,000 rows, before | after |
+|---|---|---|---|---|
+| Times that its topic was read | 11.4 | 1.10 | 15.8 | 1.14 |
+| The untouched table's topic, MB read | over 3 | under 3, the least shown | 303 | under 3 |
+| All of Kafka, MB read | 349 | 74 | 5,371 | 775 |
+| All of Kafka, MB written | 69 | 66 | 769 | 672 |
+| Times that the source gave the changed table | 1.00 | **2.00** | 1.00 | **2.00** |
+| The same, the untouched one | 1.00 | 1.00 | 1.00 | 1.00 |
+| With half of the topic expired: MB read | 405 | 3 | 2,610 | 7 |
+| The same: times that the source gave the table | 1.07 | **2.03** | 1.01 | **2.01** |
+
+A first version read the smaller topic 1.42 times. A batch there is about 1 MB, and each cut fetched the same one three or four times. Letting the last probe go on as the read, and halving the number of cuts, brought that to 1.10.
+A topic of only a few batches can still be read more than 1.2 times.
+
+The simulator at first did not catch a comparison that was trusted under writes. A write that the scan missed is still in the window, and is applied. Only one that undoes a write of the gap does harm, so the simulator now makes those.
+
+## Not done
+
+- **A table that differs still sends all its rows through `_runs`,** and those of its topic, and a keyed one stages all its rows too. A keyed repair by page would stage only the difference, but the relay would look up the page of every change to every large table.
+- **A second gap keeps only the corrections that were emitted.** The source's pieces cannot be kept. Those of the earlier output could, if nothing has been emitted since, but runs live only as long as their generation's window.
+- **A digest is of no use once rows have been altered,** so such a table always has its topic read.
+- **WAL summaries** are not used. They must be asked from the lost slot's `restart_lsn`, which nothing records.
