@@ -69,9 +69,70 @@ The machines mostly waited, so it is their coordination that had to change. Four
 During the run I forced two full collections on one node and attached the timing agent to all, neither of which caused a takeover.
 The writers held their rate for most of the run, but their p99 reached 9 s by its end. The store's primary served no reads, and why was not traced.
 
+## After: 6551495d
+
+This has the [new pacing](pacing.md), shards of their own for giants, a [quick start](quick-start-up.md), commits in which leaders do not wait for each other, [packed staging](packed-columns.md), G1, and replicas that are placed around the staging.
+Tidemark had **default settings**, and chose 64 shards. The brokers also had `replica.fetch.max.bytes` of 16 MiB and `replica.fetch.response.max.bytes` of 64.
+The machines were the 89 of 113 with the least stolen CPU in a test of 18 s. That gained little, as the hosts' load moved: they stole 14% of the brokers' time, against 12% before.
+
+| | before | after |
+|---|---|---|
+| **Time** | 1,021 s, 392 MB/s | **513 s, 780 MB/s.** Its best 25 s gave 1,276. Exact, over 2.02 billion rows. |
+| Against the limit of 70 s | 14 times | 7.3 times |
+| Start: first rows | 96 s | 18 s |
+| Small tables live, by shard: half, 90%, last | 106, 108, 112 s | 39, 47, 47 s |
+| Giants live, by shard | 880, 1,020, 1,021 s | 493, 513, 513 s. The giants ended at 410, 479, 494, 511 and 513 s. |
+| A commit: typical, slowest 1% | 335, 1,400 ms | 210, 1,400 ms |
+| Staging a chunk | 250, 1,860 ms | 300, 1,540 ms |
+| Reading it | 140, 1,050 ms | 160, 790 ms |
+| Lag | 2.7, 18 s | 3.0, 7.4 s |
+| Seconds with lag over 5 s | 12% | 2.8%, and 9.0 s at worst |
+| Nodes taken for dead | 14 | 0 |
+| Brokers: computing, network, stolen, idle | 19, 13, 12, 56% | 22, 15, 14, 48%, from 50 to 490 s. The disk was under 1%. |
+| Nodes | 14, 7, 9, 69% | 30, 9, 15, 46% |
+| Readers waited for work | 92% | 67% |
+| Mergers for the journal, and for staged chunks | 91, 5% | 74, 17% |
+| Senders for replicas, markers, the coordinator | 41, 31, 8% | 48, 18, 18% |
+| Why the last were last | Waiting for others | A slower machine. Two brokers and three nodes had over 40% of their CPU stolen, and each giant goes at the pace of its slowest. |
+
+The writers averaged 58,200 writes/s, and their p99 was 2.8 s after a minute and 16 s at the end. The store's primary was two thirds busy with them and with nine readers of its log, and served no read.
+No run without Tidemark was made, so **this does not show that the source was unharmed.**
+
+### The runs in between
+
+Those that were stopped were not checked. The machines differed each time, so only the runs on one set can be compared: the two of cf500ed0, and the last here with the one above.
+
+| build | machines | MB/s | what bound it |
+|---|---|---|---|
+| b3aa4543 | 10 nodes, 12 brokers, 80 GB | 90 to 145; stopped | One broker was 97% busy and the others 37%. Its compiler was still at work after four minutes. Lag was 5 to 13 s. |
+| 63d40941 | The same, with that broker replaced | 287 from start to end, and 400 once warm. Exact. | The brokers, which were two thirds busy and took 2.7 bytes for each byte of rows. |
+| cf500ed0 | All, with 20% stolen | 450 to 610; stopped | Lag. A shard whose coordinator or checkpoints were on a starved broker took 1.2 s for a commit, so the wait reached the pacing's aim with little queued. |
+| cf500ed0, `added_lag_ms = 8000` | The same | 500 to 780; stopped | A broker with 68% stolen, to which the placement had given 50 MB/s against a mean of 35. Lag was 6 to 14 s. |
+| 6551495d, stock `replica.fetch.max.bytes` | Those of the run above | 550 to 740; stopped | The staging's replication |
+
+**The placement.** Kafka deals 64 partitions of staging out to 48 brokers so that some hold six and others three, and the giants' replicas were spread as if those were not there.
+Brokers received 27 to 55 MB/s. With the staging counted they received 43 to 51. What that gains in time was not measured by itself.
+
+**The followers' fetches.** A follower takes at most 1 MB of a partition in a fetch, and a staging partition holds many small batches of two or three lanes. One was 22 MB behind its leader, where no partition of output was 1 MB behind.
+With the larger limit, the 90th percentile of staging a chunk fell from 3.6 s to 0.87 s. The rate at that stage of the run was about the same, as a broker then had 60% stolen.
+
+**Faults at the peak,** in the run of 63d40941. A node with two shards was killed at 450 MB/s: lag reached 5.3 s, and the rate stayed above 300. A broker was killed 27 s later and left dead: output stopped for about 7 s, lag reached 13.6 s,
+and the rate was above 400 again 13 s after the kill. Both miss the targets for lag, which are 5 s, and 3 s more than Kafka's own failover of 9. They were not tried on all the machines.
+
+## What stands in the way
+
+- **Every large table goes at the pace of the slowest broker.** Its 26 partitions get equal shares and have 78 replicas, so nearly every broker holds one. With a wide window, the shard on a starved broker took 3.6 s for its records where the median took 0.18, and the other brokers were half idle.
+  No pacing can mend that. It takes moving replicas off that broker, or shares that are not equal, which a hash of the key does not allow.
+- **Below that, lag binds.** A commit is six replicated writes in a row. At 150 to 200 ms each on a starved broker, two commits use up most of the 3.4 s that the pacing aims for. More allowed lag bought about a quarter.
+- **On sound machines, bytes bind.** A row enters the brokers as 510 bytes, a third of them for staging. Twelve brokers of 4 cores carried 400 MB/s while two thirds busy, so 2.1 GB/s would take about 64. That was not shown.
+- **The start** still gives all shards to the coordinator's own node, and spreads them a second later, so each is taken over two or three times. First rows came after 11 to 24 s.
+
+The next steps would be, in order: staging that may use any broker, and so avoids the slow ones; a balancer that knows a node's speed; and advice to move a slow broker's replicas.
+The copy from PostgreSQL with standbys was not run again.
+
 ## The collector
 
-In the two next runs every other node had G1, and the rest the parallel collector with fixed sizes. The figures are of the 32 nodes of the second, over six minutes.
+In the first runs after the baseline every other node had G1, and the rest the parallel collector with fixed sizes. The figures are of the 32 nodes under cf500ed0, over six minutes.
 
 | | all pauses of the median node | longest pause of each node | CPU, median |
 |---|---|---|---|
