@@ -39,3 +39,4 @@ A chunk that is merged where it was read is never opened. So the gain is in brok
 | Lazy matching for the output (level 7) | 100, 100 and 119 bytes, for eight times the CPU. |
 | A match finder of our own, which knows where records begin | Not built. Level 19 bounds what any could gain: 90, 79 and 89 bytes. A fast one might get half of that, and a fault in it would be a wrong row. |
 | One call to Zstandard for a batch of output | Not built. A stream's window wraps, and its matcher is then about 45% slower, which is an eighth of an encoder's time. But 16 encoders would each hold up to 12 MB of plain records. |
+| Level 3 and matches from 5 bytes for what stays text | `generated` falls by 1.9 bytes and `prose` by 5.3, for 0.08 and 0.17 µs. `order` gains nothing. Not taken. Even level 19 leaves 54 of `generated`'s 60. |
