@@ -78,3 +78,46 @@ Huge pages and other JVM options were not measured again.
 
 - *Readers are short of time in `COPY`.* They are short of tasks.
 - *The code for a row is slow.* One warm thread does all of it in about 2 µs. The node takes over three times that, when cold and beside 20 busy cores.
+
+## Again, for 0.8.0
+
+The aims were 70% of `roofline` for one idle table, 75% of a keyed table's rate for one with a UUID key or no index, and 2.4 million rows/s to one broker. **The first is missed, and the last was not timed again.**
+
+These runs had 10 million rows, three stock brokers, PostgreSQL 15 and 32 AMD EPYC cores. The two commits took turns, and all runs were exact. The later one is 93d0fd6b or just before it, so it also has the new pacing and sender, which were not timed apart.
+
+| thousands of rows/s | first | second | third |
+|---|---|---|---|
+| 620227fa, `copy-uuid` | 570\* | 812 | 835 |
+| Later, `copy-uuid`, now [by page](random-keys.md#by-page-instead) | 634\* | 974 | 859\* |
+| Later, `copy` | 984\* | 1,183 | 825\* |
+| Later, `roofline` | 1,836\* | 2,299 | 2,021\* |
+| `copy` against `roofline` | 54% | 51% | 41% |
+| `copy-uuid` against `copy` | 64% | 82% | 104% |
+
+A star marks a round in which the cores waited for their host for about 200 s. The first `copy` ran under the profiler.
+The rate of the UUID table is within the noise of the old one. What is clear is the source's CPU, which fell from 66-71 s to 25-30.
+At 620227fa, single runs gave 1,026 with no index, 529 with one lane, and 1,609 for 20 million rows to one broker.
+
+### What stands in the way
+
+| the quiet round | seconds | CPU of node, source and brokers, s |
+|---|---|---|
+| `copy` | 8.45 | 74, 23, 67 |
+| `roofline` | 4.35 | 46, 19, 34 |
+
+- **The copy takes 1.65 times the roofline's CPU,** and fills about as many cores once it is under way. That alone bounds it at 60%. Half of the difference is in the brokers, which also store staging, marks and commits. In a profile on four cores, two fifths of their time went into compiling.
+- **The first quarter takes 4.8 s, and the other three 3.6 s.** The first chunks take over 2 s through cold code, with 6 to 11 cores busy. A copy of hours does not pay that.
+
+The node's 7.6 µs for a row, by async-profiler:
+
+| threads | µs | of which |
+|---|---|---|
+| Encoders | 2.8 | Zstandard 1.7 |
+| Staging | 1.6 | Packing 0.8, Zstandard 0.2 |
+| Readers | 0.8 | |
+| Mergers and senders | 0.9 | |
+| Collector and compilers | 0.8 | |
+| Fetching chunks | 0.4 | All in the first two seconds, as a node keeps a chunk only for a shard that has asked for one |
+
+So the node has no item left that is large and cheap to remove. [Packing](packed-columns.md) has the attempts on the output's compression.
+Opening a packed chunk takes 6 µs a row in a new JVM, and under 1 a few chunks later. The profile blamed a `VarHandle` in `PackedColumn.readFractions`, but reading byte by byte was no faster when cold (1.1 and 1.7 s for the first eight chunks, against 1.0 and 1.4).
