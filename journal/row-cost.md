@@ -83,7 +83,7 @@ Huge pages and other JVM options were not measured again.
 
 The aims were 70% of `roofline` for one idle table, 75% of a keyed table's rate for one with a UUID key or no index, and 2.4 million rows/s to one broker. **The first is missed, and the last was not timed again.**
 
-These runs had 10 million rows, three stock brokers, PostgreSQL 15 and 32 AMD EPYC cores. The two commits took turns, and all runs were exact. The later one is 93d0fd6b or just before it, so it also has the new pacing and sender, which were not timed apart.
+These runs had 10 million rows, three stock brokers, PostgreSQL 15 and 32 AMD EPYC cores. The two commits took turns, and all runs were exact. The later one is db5a4db9, which also has the new pacing and sender, which were not timed apart.
 
 | thousands of rows/s | first | second | third |
 |---|---|---|---|
