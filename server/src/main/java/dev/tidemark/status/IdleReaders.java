@@ -49,6 +49,6 @@ record IdleReaders(List<BusyShard> busy, int shards) {
     return new CopyLimit(
         "brokers",
         "the readers wait for Kafka to store and replicate their rows",
-        "add brokers, or give them num.replica.fetchers=4, and -1 for their socket buffers' sizes");
+        "add brokers, or give them num.replica.fetchers=4, replica.fetch.max.bytes=16777216, and -1 for their socket buffers' sizes");
   }
 }

@@ -39,7 +39,8 @@ class ForecastIT extends OnGuardedKafka {
             "22 connections, 16 shards, and several partitions for 2 tables; public.giant gets",
             "roughly 59 min with 6 brokers, 2 standbys in source.replicas, and 7 cores on the nodes",
             "the brokers can replicate",
-            "with replica.socket.receive.buffer.bytes=-1, num.replica.fetchers=4")
+            "with replica.socket.receive.buffer.bytes=-1, num.replica.fetchers=4",
+            "replica.fetch.max.bytes=16777216, replica.fetch.response.max.bytes=67108864")
         .doesNotContain("public.small", "ends after");
 
     configureByDefault(NODE, "[tables.\"public.giant\"]", "partitions = 1");

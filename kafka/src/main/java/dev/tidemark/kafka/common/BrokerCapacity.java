@@ -18,8 +18,8 @@ public record BrokerCapacity(
     long windowBytes,
     Duration roundTrip,
     List<String> advice) {
-  /** Of a link whose buffers the system sizes. A fetch brings no more than this of a partition. */
-  public static final long AMPLE_WINDOW_BYTES = 1 << 20;
+  /** Of a link whose buffers Linux sizes, within its default limits. */
+  public static final long AMPLE_WINDOW_BYTES = 3 << 20;
 
   public static final int ADVISED_FETCHERS = 4;
 

@@ -28,6 +28,13 @@ public record BrokerConfigs(Clients clients, Topics topics) {
   /** The same for what a node sends to a leader. */
   private static final String PRODUCE_BUFFER = "socket.receive.buffer.bytes";
 
+  /** Nor does a fetch bring more than this of a partition, or that of all, but for one batch. */
+  private static final String PARTITION_FETCH = "replica.fetch.max.bytes";
+
+  private static final String WHOLE_FETCH = "replica.fetch.response.max.bytes";
+  private static final long ADVISED_PARTITION_FETCH_BYTES = 16 << 20;
+  private static final long ADVISED_WHOLE_FETCH_BYTES = 64 << 20;
+  private static final long STOCK_PARTITION_FETCH_BYTES = 1 << 20;
   private static final long STOCK_RECEIVE_BUFFER_BYTES = 64 << 10;
   private static final long STOCK_SEND_BUFFER_BYTES = 100 << 10;
   private static final String FETCHERS = "num.replica.fetchers";
@@ -52,16 +59,24 @@ public record BrokerConfigs(Clients clients, Topics topics) {
       if (value(broker, FETCHERS).equals("1")) {
         advice.add(FETCHERS + "=" + ADVISED_FETCHERS);
       }
+      adviseAtLeast(broker, PARTITION_FETCH, ADVISED_PARTITION_FETCH_BYTES).ifPresent(advice::add);
+      adviseAtLeast(broker, WHOLE_FETCH, ADVISED_WHOLE_FETCH_BYTES).ifPresent(advice::add);
     }
     return new BrokerCapacity(
         topics.brokers().size(),
         topics.replicas(),
         (int) number(broker, FETCHERS, 1),
         Math.min(
-            windowBytes(broker, RECEIVE_BUFFER, STOCK_RECEIVE_BUFFER_BYTES),
-            windowBytes(broker, SEND_BUFFER, STOCK_SEND_BUFFER_BYTES)),
+            number(broker, PARTITION_FETCH, STOCK_PARTITION_FETCH_BYTES),
+            Math.min(
+                windowBytes(broker, RECEIVE_BUFFER, STOCK_RECEIVE_BUFFER_BYTES),
+                windowBytes(broker, SEND_BUFFER, STOCK_SEND_BUFFER_BYTES))),
         RoundTrip.to(topics.brokers()),
         List.copyOf(advice));
+  }
+
+  private static Optional<String> adviseAtLeast(Config broker, String name, long least) {
+    return number(broker, name, least) < least ? Optional.of(name + "=" + least) : Optional.empty();
   }
 
   /** Linux gives a socket twice the buffer that it asks for. */
