@@ -61,8 +61,11 @@ public final class Transactions {
   private static final long MAX_MARKER_MILLIS = 20;
   private static final long MAX_LOOK_MILLIS = 50;
 
-  /** The pause between two looks at a commit is this part of its age, so it adds little to that. */
-  private static final int LOOK_PART = 24;
+  /**
+   * The pause between two looks at a commit is this part of the wait so far, so it adds little. It
+   * is at least this part of what the request took, as each step takes about as long.
+   */
+  private static final int LOOK_PART = 12;
 
   /** A look at many partitions loads the brokers, so the pause is longer then. */
   private static final int PARTITIONS_PER_LOOK_MILLI = 32;
@@ -267,7 +270,8 @@ public final class Transactions {
 
   private void pauseBetweenLooks(Retries retries) {
     long waitedMillis = retries.requirePatience(Errors.CONCURRENT_TRANSACTIONS);
-    long millis = Math.max(waitedMillis / LOOK_PART, unsettled.size() / PARTITIONS_PER_LOOK_MILLI);
+    long stepMillis = Math.max(waitedMillis, (committedNanos - askedNanos) / 1_000_000);
+    long millis = Math.max(stepMillis / LOOK_PART, unsettled.size() / PARTITIONS_PER_LOOK_MILLI);
     brokerClient.pause(Math.clamp(millis, 1, MAX_LOOK_MILLIS));
   }
 
