@@ -38,6 +38,16 @@ class EventsTest {
   }
 
   @Test
+  void aTableWithOnlyAnEventsTopicIsRetiredToAConsumerOfRows() {
+    script.table("s.t").state = "streaming";
+    script.report();
+    script.open(wanted().tables(List.of("s.t")));
+    script.drain();
+
+    assertThat(script.position("s.t").state()).isEqualTo(TablePosition.State.RETIRED);
+  }
+
+  @Test
   void nowIsWhenTheSubscriptionIsOpened() {
     Table table = script.table("s.t");
     table.insert(1);

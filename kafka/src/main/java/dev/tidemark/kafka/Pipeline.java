@@ -444,7 +444,8 @@ public final class Pipeline implements Remains, AutoCloseable {
    * Checks the settings, and whether the topics that these tables have or would get are free.
    * Changes nothing. Throws if Kafka cannot be reached.
    */
-  public List<Problem> check(List<Placement> included, Predicate<TableName> compact) {
+  public List<Problem> check(
+      List<Placement> included, List<String> eventsTopics, Predicate<TableName> compact) {
     Set<String> kept = named();
     kept.removeAll(names.expiring());
     List<Problem> problems = new ArrayList<>(catalogLoss().stream().toList());
@@ -464,6 +465,7 @@ public final class Pipeline implements Remains, AutoCloseable {
           new HashSet<>(
               List.of(names.of(Topic.PROGRESS), names.of(Topic.SCHEMAS), names.of(Topic.EARLY)));
       included.forEach(table -> needed.add(placed.getOrDefault(table.table(), table.topic())));
+      needed.addAll(eventsTopics);
       problems.addAll(tables.check(needed));
     }
     return problems;

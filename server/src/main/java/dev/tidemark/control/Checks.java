@@ -151,7 +151,8 @@ public final class Checks {
   public static List<Problem> kafka(Config config) {
     try (Pipeline pipeline = Pipeline.open(config)) {
       List<Problem> problems = new ArrayList<>();
-      List<Session.Listing> listed = listed(config);
+      List<Session.Listing> all = listed(config);
+      List<Session.Listing> listed = copied(config, all);
       List<Placement> included = placed(config, listed);
       uncompacted(config, included).ifPresent(problems::add);
       problems.addAll(
@@ -160,7 +161,11 @@ public final class Checks {
               asStored(pipeline, included),
               table -> pipeline.expires(table, config.settings(table.table()).compact()),
               () -> keyed(config, listed)));
-      problems.addAll(pipeline.check(included, table -> config.settings(table).compact()));
+      problems.addAll(
+          pipeline.check(
+              included,
+              eventsTopics(config, pipeline, all),
+              table -> config.settings(table).compact()));
       problems.addAll(FixedSettings.conflicts(config, pipeline));
       otherSource(config, pipeline).ifPresent(problems::add);
       return problems;
@@ -174,8 +179,7 @@ public final class Checks {
   }
 
   private static List<Placement> asStored(Pipeline pipeline, List<Placement> tables) {
-    Map<TableName, TableRecord> stored =
-        pipeline.binding().isPresent() ? pipeline.catalog().tables() : Map.of();
+    Map<TableName, TableRecord> stored = stored(pipeline);
     return tables.stream()
         .map(table -> stored.getOrDefault(table.table(), TableRecord.of(table, false)).placement())
         .toList();
@@ -204,10 +208,39 @@ public final class Checks {
   }
 
   /** As they would be placed now. */
-  private static List<Placement> placed(Config config, List<Session.Listing> tables) {
+  private static List<Session.Listing> copied(Config config, List<Session.Listing> tables) {
     return tables.stream()
-        .map(table -> config.topics().place(table.name(), table.parents(), List.of()))
+        .filter(table -> !config.asksOnlyForEvents(placed(config, table), table.parents()))
         .toList();
+  }
+
+  /** The names that these tables' events topics have, or would ask for. */
+  private static List<String> eventsTopics(
+      Config config, Pipeline pipeline, List<Session.Listing> tables) {
+    Map<TableName, TableRecord> stored = stored(pipeline);
+    List<String> names = new ArrayList<>();
+    for (Session.Listing table : tables) {
+      Optional<TableRecord> record = Optional.ofNullable(stored.get(table.name()));
+      Placement placement =
+          record.map(TableRecord::placement).orElseGet(() -> placed(config, table));
+      record
+          .flatMap(known -> config.reservedEvents(known, table.parents()))
+          .or(() -> config.events(placement, table.parents()))
+          .ifPresent(events -> names.add(events.topic()));
+    }
+    return names;
+  }
+
+  private static Map<TableName, TableRecord> stored(Pipeline pipeline) {
+    return pipeline.binding().isPresent() ? pipeline.catalog().tables() : Map.of();
+  }
+
+  private static Placement placed(Config config, Session.Listing table) {
+    return config.topics().place(table.name(), table.parents(), List.of());
+  }
+
+  private static List<Placement> placed(Config config, List<Session.Listing> tables) {
+    return tables.stream().map(table -> placed(config, table)).toList();
   }
 
   /** Those of them that have a primary key; none if the source cannot be asked. */
@@ -247,7 +280,7 @@ public final class Checks {
         kafka = pipeline.capacity();
       }
     }
-    List<Session.Listing> tables = listed(config);
+    List<Session.Listing> tables = copied(config, listed(config));
     int topics = (int) placed(config, tables).stream().map(Placement::topic).distinct().count();
     if (tables.isEmpty()) {
       return Optional.empty();

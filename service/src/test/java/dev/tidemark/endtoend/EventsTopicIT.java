@@ -129,41 +129,6 @@ class EventsTopicIT {
     }
   }
 
-  @Test
-  void withoutACopyUntilOneIsAskedFor() {
-    try (Rig rig =
-        Rig.on(Kind.POSTGRES)
-            .nodes(1)
-            .tables(PILE)
-            .set("output.events", true)
-            .set("output.copy", false)
-            .build()) {
-      rig.startNodes();
-      awaitLive(rig);
-      rig.startLoad(100);
-      server(rig).execute("CREATE TABLE late (id int); ALTER TABLE late REPLICA IDENTITY FULL");
-      server(rig).execute("INSERT INTO late VALUES (1)");
-      rig.awaitWrites(200);
-      assertThat(rig.assertExact().records()).isZero();
-      assertThat(rig.run("status").out()).contains("2 streaming");
-      rig.run("verify").succeeded();
-      assertThat(rig.run("verify", "pile").out()).contains("it has copy = false");
-      assertThat(rig.run("destroy").out().lines().filter(line -> line.contains("rig.public.")))
-          .hasSize(2)
-          .allMatch(line -> line.contains(".events"));
-
-      rig.set("output.copy", true);
-      rig.restartNodesInTurn();
-      awaitLive(rig);
-      assertThat(rig.assertExact().records()).isPositive();
-      assertThat(ops(new TopicAccess(rig).read("rig.public.pile.events"))).doesNotContain("gap");
-
-      rig.set("output.copy", false);
-      assertThat(rig.run("check").out())
-          .contains("public.pile has copy = false, but has been copied");
-    }
-  }
-
   private static List<Long> generations(Rig rig) {
     return rig.watch().shards().stream()
         .flatMap(report -> report.lanes().stream())
@@ -171,7 +136,7 @@ class EventsTopicIT {
         .toList();
   }
 
-  private static List<String> ops(List<JsonNode> records) {
+  static List<String> ops(List<JsonNode> records) {
     return records.stream().map(record -> record.path("op").asString()).toList();
   }
 

@@ -23,6 +23,6 @@ public final class ByHand {
   }
 
   public static List<Problem> check(Pipeline pipeline) {
-    return pipeline.check(List.of(), _ -> false);
+    return pipeline.check(List.of(), List.of(), _ -> false);
   }
 }

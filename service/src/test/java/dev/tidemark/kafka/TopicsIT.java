@@ -217,7 +217,11 @@ class TopicsIT extends OnOneBroker {
     try (Pipeline second =
         Pipeline.open(new KafkaOptions(name + "b", broker.bootstrap(), Map.of(), 2, false))) {
       second.create();
-      await(() -> second.check(List.of(wanted), _ -> false).toString().contains("another program"));
+      await(() ->
+          second
+              .check(List.of(wanted), List.of(), _ -> false)
+              .toString()
+              .contains("another program"));
       second.catalog().add(List.of(new Catalog.Route(1, wanted)));
       ByHand.createTopics(second, List.of(wanted));
       assertThat(ByHand.topicRefusal(second, wanted).orElseThrow()).contains("another pipeline");
