@@ -47,6 +47,7 @@ The price of one partition is that one shard encodes all of a table's events. On
 - A lane whose own topic has lost records used to stop following, so that a gap would be announced. With an events topic nothing is lost, so it goes on.
 - The first version let a lane notice that a start changed only its events. The simulator sent that start twice, from two coordinators, and the second repaired the table. The mark now says so itself.
 - A repair took an unchanged `early_seq` to mean that no row had changed. Only the first lane of such a table counts, and gap records count too, so the copy now notes a change itself.
+- A lane that had no table let go of the gap that it owed, so a namesake's topic began without it. One seed in about a thousand found that. It now keeps the gap until it has a table, or is forgotten.
 - A takeover tells the merger of a hole while the output is still muted. A gap record that was written at once would have been counted and dropped, which is why it is owed.
   Its `seq` jumps, as aborted records may bear the next few.
 

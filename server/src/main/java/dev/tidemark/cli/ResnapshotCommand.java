@@ -5,6 +5,7 @@ import dev.tidemark.control.Control;
 import dev.tidemark.control.Remedy;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.status.Units;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +38,15 @@ final class ResnapshotCommand implements Runnable {
     }
     Remedy remedy = emptied ? Remedy.EMPTIED : fresh ? Remedy.FRESH : Remedy.REPAIR;
     try (Control control = new Control(config.loadRunning())) {
-      List<Placement> tables = control.tables(request.tables());
+      List<Placement> tables = new ArrayList<>(control.tables(request.tables()));
+      // One that has failed is not streaming, and this command mends it.
+      List<Placement> unread = tables.stream().filter(control::isStreaming).toList();
+      if (!unread.isEmpty() && !request.tables().isEmpty()) {
+        throw new ConfigException(
+            "%s has copy = false, so it is never read; remove that key to have it copied"
+                .formatted(unread.getFirst().table()));
+      }
+      tables.removeAll(unread);
       for (Placement table : tables) {
         if (control.ignoresDrops(table)) {
           terminal.say(

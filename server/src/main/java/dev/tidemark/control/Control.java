@@ -129,6 +129,12 @@ public final class Control implements AutoCloseable {
     }
   }
 
+  public boolean isStreaming(Placement table) {
+    List<LaneProgress> lanes = pipeline().progress().lanes(table);
+    return !lanes.isEmpty()
+        && lanes.stream().allMatch(lane -> lane.state() == TableState.STREAMING);
+  }
+
   private boolean anyLane(Placement table, Predicate<LaneProgress> test) {
     return reader.pipeline().progress().lanes(table).stream().anyMatch(test);
   }

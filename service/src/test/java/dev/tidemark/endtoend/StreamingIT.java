@@ -38,6 +38,8 @@ class StreamingIT {
       assertThat(rig.assertExact().records()).isZero();
       assertThat(rig.run("status").out()).contains("2 streaming");
       rig.run("verify").succeeded();
+      assertThat(rig.run("resnapshot", "pile").err()).contains("it is never read");
+      assertThat(rig.run("resnapshot", "--all").succeeded().out()).contains("0 tables");
       assertThat(rig.run("verify", "pile").out()).contains("it has copy = false");
       assertThat(rig.run("destroy").out().lines().filter(line -> line.contains("rig.public.")))
           .hasSize(2)
