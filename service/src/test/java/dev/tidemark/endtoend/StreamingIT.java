@@ -13,6 +13,9 @@ import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -59,7 +62,7 @@ class StreamingIT {
   }
 
   @Test
-  void besideAMirroredTableThroughALostCatalogAndAPurge() {
+  void besideAMirroredTableThroughALostCatalogAndAPurge() throws Exception {
     try (Rig rig =
             Rig.on(Kind.POSTGRES)
                 .nodes(1)
@@ -75,6 +78,9 @@ class StreamingIT {
               CREATE TABLE cards (id int PRIMARY KEY, phone text); ALTER TABLE cards REPLICA IDENTITY FULL;
               CREATE TABLE depots AS SELECT 1 AS id; ALTER TABLE depots REPLICA IDENTITY FULL
               """);
+      try (Admin admin = Admin.create(Map.of("bootstrap.servers", rig.bootstrap()))) {
+        admin.createTopics(List.of(new NewTopic("taken", 1, (short) 1))).all().get();
+      }
       topics.send(new ProducerRecord<>("taken", "another program's"));
       assertThat(rig.run("check").out()).contains("taken: written to by another program");
 
