@@ -34,6 +34,8 @@ The tables of that DDL had no events until a node described them. And as the DDL
 Any user can log 32 MB that look like the copies of a read-only transaction, which makes the relay forget true ones. So does a search after 32 failures. The former rules then hold for that transaction.
 The log of an earlier release has no copies, and nothing can make them afterwards.
 
+Each message is now written twice, in the application's transaction. We did not time that.
+
 The simulator loses commits with their DDL, which is now the rarer path. Copies are in the PostgreSQL adapter, which it does not run.
 
 **Tests.** `UndecodableLogIT`, `LaterCommitsIT` and `CommitPlacesTest`.
