@@ -89,6 +89,14 @@ class NewEpochIT {
     assertThat(keysDownstream("keyed")).containsExactly(2L);
     assertThat(ops(records("strict"))).containsExactly("read", "read", "truncate", "read", "read");
 
+    // That takes a few seconds. A later table of the name then begins with a truncate of its own.
+    rig.watch()
+        .await(
+            "the dropped table is forgotten",
+            () ->
+                rig.watch().shards().stream()
+                    .flatMap(shard -> shard.lanes().stream())
+                    .noneMatch(lane -> lane.placement().table().table().equals("gone")));
     source.execute(
         "CREATE TABLE days (day int) PARTITION BY LIST (day)",
         "BEGIN; CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1); INSERT INTO days VALUES (1); COMMIT",
@@ -99,7 +107,8 @@ class NewEpochIT {
     assertThat(earlySeqs("day1")).containsExactly(base + 1);
     assertThat(records("day1").getLast().at("/source/exact").asBoolean(false)).isTrue();
     assertThat(earlySeqs("gone")).singleElement().matches(seq -> seq > base);
-    assertThat(ops(records("gone"))).containsExactly("read", "read", "truncate", "read");
+    assertThat(ops(records("gone")))
+        .containsExactly("read", "read", "truncate", "truncate", "read");
     rig.run("verify").succeeded();
   }
 
