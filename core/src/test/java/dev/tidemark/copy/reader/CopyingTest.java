@@ -223,6 +223,19 @@ class CopyingTest {
     crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
     crew.nodes.values().forEach(node -> node.stuck = true);
     crew.runFor(10_000);
+    crew.table.restart();
+    crew.nodes.put("d", crew.new Node("d"));
+    crew.runUntil(crew.copy::complete);
+    crew.nodes.values().forEach(node -> node.stuck = false);
+    finish(crew);
+  }
+
+  @Test
+  void aScanStartsOverIfItsReadersLoseTheirSnapshotJustAfterAStall() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+    crew.nodes.values().forEach(node -> node.stuck = true);
+    crew.runFor(10_000);
     // The readers go on for a moment, though nobody can join their snapshots any more.
     crew.table.shared.clear();
     crew.nodes.values().forEach(node -> node.stuck = false);
