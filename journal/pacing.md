@@ -65,6 +65,29 @@ Three runs each, in turns. A limit of 150 s ended them all before their checks. 
 | The first version | 285, 395, 420 | 3.3, 3.8, 4.3 |
 | With the reads spread | 445, 335, 295 | 4.0, 3.4, 3.7 |
 
+### The whole change beside 4,000 topics, on 32 idle cores
+This is `bench copy-beside-topics`, three runs each, in turns. The old build is 620227fa with the new scenarios, and was stopped after 110 s, of which about 35 were the copy.
+The new one is de9f10fa, with 16 shards from the rule that gives thousands of topics more of them. It has every other change of that day too, so **these runs do not show what the pacing gains by itself.** The table above comes closest to that.
+
+| | old | new |
+|---|---|---|
+| Thousands of rows/s | 38, 35, 31 | 367, about 350, 531 |
+| Best 16 s | | 505, 590, 670 |
+| Changes' p99, s | | 4.0, not printed, 3.7 |
+| The latest change, s | | 5.4, not printed, 4.8 |
+| p99 of `lag-per-table brokers=3 stock=on`, s | 2.5, 3.8, 3.2 | 1.4, 1.5, 2.0 |
+
+All finished runs were exact. A time limit ended the second while it deleted its files, so its rate is from its log, and its host withheld some CPU.
+
+**The target of 500,000 rows/s with no change later than 5 s was met in one run of three.** Two things stood in the way:
+
+- The first quarter of the rows took 15 to 17 s, and each of the next two 7 to 10. The allowance can only double in a round of 2 to 3 s.
+- The two slower runs stood nearly still for 10 s with over nine tenths copied. That was not traced. In the first, the writers also fell 4 s behind their rate, which points at the source.
+
+The old build's lag was 2 to 3 s, which is over its aim of 2.2. At its rate the copy would have taken about ten minutes.
+
+**The target for a slow broker, 70% of the rate without it, was not measured on 32 cores.** The 8 cores above gave 85% once under way, but they also held the run without it back. The rise at the start would lower that.
+
 ## What is left
 - **Where changes take over 3.4 s without the copy, it still crawls.** A shard cannot tell that from the other shards' queue, so the lag comes first.
 - **Many shards beside a very slow Kafka still pass 5 s.** In a model of 64 shards and 32 MB/s, the first chunks wait 9.5 s, and later ones up to 6.8. A resting shard hears of the queue too seldom.
