@@ -61,6 +61,7 @@ final class Backups {
     ShardProgress report = shard.report;
     var pausedTables = shard.pausedTables;
     byte[] state = shard.state;
+    byte[] wholeState = shard.wholeState;
     byte[] place = shard.place;
     byte[] offsets = shard.offsets;
     List<Attempt> attempts = List.copyOf(shard.tears.attempts);
@@ -75,6 +76,7 @@ final class Backups {
       shard.report = report;
       shard.pausedTables = pausedTables;
       shard.state = state;
+      shard.wholeState = wholeState;
       shard.place = place;
       shard.offsets = offsets;
       shard.tears.attempts.clear();

@@ -52,6 +52,7 @@ final class Broker {
     List<TableName> pausedTables = List.of();
     int reportedShards;
     byte[] state;
+    byte[] wholeState;
     byte[] place;
     byte[] offsets;
     int owner;

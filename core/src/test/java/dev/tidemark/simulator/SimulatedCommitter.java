@@ -10,6 +10,7 @@ import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Written;
+import dev.tidemark.merge.shard.PartialStates;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,7 +75,18 @@ final class SimulatedCommitter implements Finisher.Log {
       topics.place = place.toArray();
       topics.offsets = offsets.withIntents(aborted.isEmpty() ? Set.of() : parts.keySet()).encode();
       tears.savedBy = producer.epoch;
-      topics.state = state == null ? topics.state : state.toArray();
+      if (state != null && PartialStates.isPartial(state)) {
+        broker.world.count("partial state saved");
+        topics.state =
+            topics.state == null
+                ? null
+                : PartialStates.join(Slice.of(topics.wholeState), state)
+                    .map(Slice::toArray)
+                    .orElse(null);
+      } else if (state != null) {
+        topics.state = state.toArray();
+        topics.wholeState = topics.state;
+      }
     }
     if (report != null) {
       tears.reports.add(

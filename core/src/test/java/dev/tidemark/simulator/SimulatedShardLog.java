@@ -140,6 +140,11 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   }
 
   @Override
+  public boolean takesPartialStates(int wholeBytes) {
+    return true;
+  }
+
+  @Override
   public void commit(byte[] place, byte[] state, ShardProgress progress) {
     commit(place, state, progress, false);
   }

@@ -78,6 +78,7 @@ class SimulatorTest {
           "operator decided a column",
           "pages not known",
           "pages read",
+          "partial state saved",
           "resend",
           "secret disguised",
           "retraction in a later lane",

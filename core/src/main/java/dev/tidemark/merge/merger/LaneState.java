@@ -77,7 +77,7 @@ final class LaneState {
   LaneState(ShardContext shard, SavedLane saved) {
     this.shard = shard;
     placement = saved.placement();
-    slot = new Placement.Slot(placement.id(), saved.rank());
+    slot = saved.slot();
     index = placement.lanesIn(shard.index).get(saved.rank() - placement.firstRank());
     eventsWriter = new EventsWriter(this, saved.eventsWriter());
     output = new LaneOutput(shard, index, saved.output(), eventsWriter);

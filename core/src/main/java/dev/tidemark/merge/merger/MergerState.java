@@ -8,7 +8,12 @@ import dev.tidemark.merge.window.WindowArchive;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +56,35 @@ public record MergerState(
   public MergerState pausing(List<TableName> tables) {
     return new MergerState(
         epoch, transaction, changes, emitted, paused, tables, gap, lanes, numberedAbove);
+  }
+
+  /** With only the lanes that differ from those. Empty if half do, or if one of those has gone. */
+  public Optional<MergerState> changedSince(MergerState earlier) {
+    Map<Placement.Slot, SavedLane> before = earlier.bySlot(new HashMap<>());
+    List<SavedLane> changed = new ArrayList<>();
+    for (SavedLane lane : lanes) {
+      if (!lane.equals(before.remove(lane.slot()))) {
+        changed.add(lane);
+      }
+    }
+    return before.isEmpty() && 2 * changed.size() <= lanes.size()
+        ? Optional.of(withLanes(changed))
+        : Optional.empty();
+  }
+
+  /** Undoes {@link #changedSince}. */
+  public MergerState over(MergerState earlier) {
+    return withLanes(List.copyOf(bySlot(earlier.bySlot(new TreeMap<>())).values()));
+  }
+
+  private Map<Placement.Slot, SavedLane> bySlot(Map<Placement.Slot, SavedLane> into) {
+    lanes.forEach(lane -> into.put(lane.slot(), lane));
+    return into;
+  }
+
+  private MergerState withLanes(List<SavedLane> others) {
+    return new MergerState(
+        epoch, transaction, changes, emitted, paused, pausedTables, gap, others, numberedAbove);
   }
 
   /** Whether a mark has made or moved any of its lanes. */

@@ -40,6 +40,10 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Recopy recopy,
     @JsonInclude(JsonInclude.Include.NON_NULL) EventsWriter.@Nullable Saved eventsWriter) {
 
+  Placement.Slot slot() {
+    return new Placement.Slot(placement.id(), rank);
+  }
+
   static SavedLane blank(Placement placement, int index) {
     return blank(placement, index, LaneOutput.Saved.NEW);
   }

@@ -26,6 +26,10 @@ record Checkpoint(
     return Envelope.sealCompressedJson(VERSION, this);
   }
 
+  Checkpoint with(MergerState other) {
+    return new Checkpoint(windowsFrom, at, other, seqBase);
+  }
+
   static Checkpoint decode(Slice bytes) {
     return Envelope.openCompressedJson(
         "a checkpoint", VERSION, StateVersion.require(bytes), Checkpoint.class);

@@ -11,7 +11,7 @@ public final class SavedTables {
 
   /** Those that were started. Throws if the state is damaged. */
   public static List<Placement> of(Slice state) {
-    return Checkpoint.decode(state).merger().started();
+    return PartialStates.decode(state).merger().started();
   }
 
   /** How far their output had come at the commit with this place. */

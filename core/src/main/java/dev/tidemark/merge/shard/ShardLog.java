@@ -74,6 +74,14 @@ public interface ShardLog extends AutoCloseable {
   void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress);
 
   /**
+   * Whether a whole state of this size may be followed by {@linkplain PartialStates partial} ones,
+   * which {@link #recover} must then join to it.
+   */
+  default boolean takesPartialStates(int wholeBytes) {
+    return false;
+  }
+
+  /**
    * The position of the last chunk that is stored with all before it, committed or not. It is the
    * maximum if none is on its way.
    */
@@ -123,8 +131,8 @@ public interface ShardLog extends AutoCloseable {
 
   /**
    * Once all commits so far are complete, deletes the journal and staging below these offsets,
-   * checkpoints older than the latest state, and progress older than the last full report but one.
-   * Best effort, and does not wait.
+   * checkpoints older than the latest whole state, and progress older than the last full report but
+   * one. Best effort, and does not wait.
    */
   void trim(long journalOffset, Map<Integer, Long> stagingOffsets);
 

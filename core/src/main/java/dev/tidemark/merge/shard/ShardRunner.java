@@ -51,6 +51,7 @@ public final class ShardRunner implements AutoCloseable {
   private final Planning planning;
   private final JournalReplayer replayer;
   private final Merger merger;
+  private final PartialStates states;
   private final Function<JournalLostException, RuntimeException> onLoss;
 
   private volatile Consumer<TableEvent> listener = _ -> {};
@@ -107,6 +108,7 @@ public final class ShardRunner implements AutoCloseable {
       Optional<Catalog.Binding> binding,
       Function<JournalLostException, RuntimeException> onLoss) {
     this.log = log;
+    states = new PartialStates(log::takesPartialStates);
     this.planning = planning;
     this.onLoss = onLoss;
     try {
@@ -294,7 +296,7 @@ public final class ShardRunner implements AutoCloseable {
     log.afterNextCommit(planning.beforeCommit(merger.scanReads(), nowMillis));
     log.commit(
         replayer.place().encode(),
-        checkpoint == null ? null : checkpoint.encode(),
+        states.encode(checkpoint),
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();
     committedMillis = nowMillis;

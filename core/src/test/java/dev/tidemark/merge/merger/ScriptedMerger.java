@@ -64,6 +64,10 @@ public final class ScriptedMerger extends MutedOutput {
     return read;
   }
 
+  public MergerState state() {
+    return merger.save();
+  }
+
   public LaneProgress lane() {
     return merger.report(pos, true).lanes().getFirst();
   }

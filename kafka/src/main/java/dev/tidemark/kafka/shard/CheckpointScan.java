@@ -175,7 +175,7 @@ final class CheckpointScan implements Scan {
                 Manifest.decode(manifest),
                 Offsets.decode(requireNonNull(records.get(Checkpoints.OFFSETS))),
                 requireNonNull(records.get(Checkpoints.PLACE)),
-                records.get(Checkpoints.STATE),
+                Checkpoints.stateIn(records),
                 commits ? Attempt.Markers.COMMIT : Attempt.Markers.ABORT));
   }
 }

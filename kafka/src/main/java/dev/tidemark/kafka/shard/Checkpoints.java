@@ -15,6 +15,7 @@ import dev.tidemark.merge.delivery.Attempt;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.merge.shard.PartialStates;
 import dev.tidemark.merge.shard.SavedTables;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Placement;
@@ -32,11 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's saved state, place and {@link Offsets}, in its partition of the checkpoint topic. The
- * key says which a record is. The value of the first two is an envelope around the id of the
- * journal topic, 16 bytes, and the caller's bytes: offsets mean nothing in a journal that has been
- * created anew. Each owner first writes a claim, whose value is an envelope around bytes of its
- * own. An intent is an envelope around {@link Destination}s, and is in no transaction. A
- * transaction ends with its {@link Manifest} and then its offsets.
+ * key says which a record is. A partial state is stored as a whole one is, and counts until the
+ * next whole one. The value of the first two is an envelope around the id of the journal topic, 16
+ * bytes, and the caller's bytes: offsets mean nothing in a journal that has been created anew. Each
+ * owner first writes a claim, whose value is an envelope around bytes of its own. An intent is an
+ * envelope around {@link Destination}s, and is in no transaction. A transaction ends with its
+ * {@link Manifest} and then its offsets.
  */
 public final class Checkpoints {
   private static final int VERSION = 1;
@@ -47,8 +49,12 @@ public final class Checkpoints {
    */
   private static final int WITH_OFFSETS = 3;
 
+  /** A smaller state costs less than the commits that a successor would have to read past. */
+  static final int PARTIAL_FROM_BYTES = 32 << 10;
+
   static final Slice OFFSETS = Slice.utf8("offsets");
   static final Slice STATE = Slice.utf8("state");
+  static final Slice PARTIAL = Slice.utf8("partial");
   static final Slice CLAIM = Slice.utf8("claim");
   static final Slice INTENT = Slice.utf8("intent");
   static final Slice MANIFEST = Slice.utf8("manifest");
@@ -62,7 +68,16 @@ public final class Checkpoints {
   private Checkpoints() {}
 
   static void writeState(BatchBuilder batch, Uuid journal, byte[] state) {
-    batch.add(STATE, seal(VERSION, journal, state));
+    batch.add(keyOf(Slice.of(state)), seal(VERSION, journal, state));
+  }
+
+  /** The state among a transaction's records, of either kind. */
+  static @Nullable Slice stateIn(Map<Slice, Slice> records) {
+    return records.getOrDefault(PARTIAL, records.get(STATE));
+  }
+
+  private static Slice keyOf(Slice state) {
+    return PartialStates.isPartial(state) ? PARTIAL : STATE;
   }
 
   static void writePlace(BatchBuilder batch, Uuid journal, byte[] place) {
@@ -84,8 +99,9 @@ public final class Checkpoints {
 
   /** The records with which a torn commit is finished. */
   static List<LooseRecord> again(Attempt torn, Offsets offsets, Manifest manifest) {
+    Slice state = torn.state();
     return Stream.of(
-            new LooseRecord(STATE, torn.state(), List.of()),
+            new LooseRecord(state == null ? STATE : keyOf(open(state).body()), state, List.of()),
             new LooseRecord(PLACE, torn.place(), List.of()),
             new LooseRecord(MANIFEST, Slice.of(manifest.encode()), List.of()),
             new LooseRecord(OFFSETS, Slice.of(offsets.encode()), List.of()))
@@ -128,7 +144,7 @@ public final class Checkpoints {
     topics.readIntact(
         Topic.CHECKPOINTS,
         record -> {
-          if (record.key().equals(STATE)) {
+          if (record.key().equals(STATE) || record.key().equals(PARTIAL)) {
             tables.addAll(SavedTables.of(open(record.value()).body()));
           }
         });
@@ -144,6 +160,8 @@ public final class Checkpoints {
       records.put(key, value);
       if (key.equals(OFFSETS)) {
         intents.clear();
+      } else if (key.equals(STATE)) {
+        records.remove(PARTIAL);
       }
     }
 
@@ -162,12 +180,17 @@ public final class Checkpoints {
         return Optional.empty();
       }
 
-      Opened state = open(sealedState);
+      Slice sealedPartial = records.get(PARTIAL);
+      Opened state = open(sealedPartial == null ? sealedState : sealedPartial);
+      Optional<Slice> joined =
+          sealedPartial == null
+              ? Optional.of(state.body())
+              : PartialStates.join(open(sealedState).body(), state.body());
       Opened place = open(sealedPlace);
       Slice offsets = records.get(OFFSETS);
-      return Optional.of(
+      return joined.map(whole ->
           new Found(
-              new ShardLog.Saved(state.body(), place.body()),
+              new ShardLog.Saved(whole, place.body()),
               state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID,
               place.journal(),
               offsets != null && Envelope.version(offsets) >= Offsets.VERSION

@@ -6,6 +6,7 @@ import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.shard.PartialStates;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
@@ -61,13 +62,14 @@ final class Commits {
       ProgressJson.Schemas schemas) {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     if (state != null) {
+      boolean isWhole = !PartialStates.isPartial(Slice.of(state));
       pendingBatches
           .add(
               checkpoints,
               state.length,
               true,
               batch -> Checkpoints.writeState(batch, journalId, state))
-          .whenStored(offset -> stateOffset = offset);
+          .whenStored(offset -> stateOffset = isWhole ? offset : stateOffset);
     }
     pendingBatches.add(
         checkpoints,

@@ -394,6 +394,11 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
+  public boolean takesPartialStates(int wholeBytes) {
+    return wholeBytes >= Checkpoints.PARTIAL_FROM_BYTES;
+  }
+
+  @Override
   public Set<String> parkedTables() {
     return delivery.parkedTables();
   }
