@@ -166,6 +166,11 @@ public interface Catalog extends GateStore {
     return OptionalInt.empty();
   }
 
+  /** How many brokers Kafka has now. */
+  default int brokers() {
+    return 1;
+  }
+
   /** For each table that had several names in an earlier history, those names; the latest last. */
   default List<List<TableName>> formerNames() {
     return List.of();

@@ -82,6 +82,11 @@ public final class KafkaCatalog implements Catalog {
   }
 
   @Override
+  public int brokers() {
+    return topics.brokers().size();
+  }
+
+  @Override
   public OptionalInt partitionsOf(String topic) {
     return topics.maker().visible(List.of(topic)).values().stream()
         .mapToInt(found -> found.partitions().size())

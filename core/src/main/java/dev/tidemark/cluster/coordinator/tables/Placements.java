@@ -200,7 +200,9 @@ final class Placements {
     if (homeless.isEmpty()) {
       return;
     }
-    ShardChooser placer = new ShardChooser(shards, tables, placed);
+    ShardChooser placer =
+        new ShardChooser(
+            shards, Sizing.shardsForTopics(config, tables, catalog::brokers), tables, placed);
     homeless.sort(Comparator.comparingDouble(table -> -placer.weight(table)));
     // Leaves come first, as they keep other tables out of their topic.
     homeless.sort(

@@ -42,12 +42,14 @@ final class ShardChooser {
   private final double totalWrites;
   private final double totalTables;
 
-  ShardChooser(int shards, Collection<Listing> tables, Map<TableName, Placement> placed) {
+  /** {@code forTopics} is as {@link Sizing#shardsForTopics}. Giants get at least half, or none. */
+  ShardChooser(
+      int shards, int forTopics, Collection<Listing> tables, Map<TableName, Placement> placed) {
     shardWeights = new double[shards];
     commonShards =
-        shards < LEAST_SHARDS_TO_DIVIDE
+        shards < LEAST_SHARDS_TO_DIVIDE || forTopics > shards / 2
             ? shards
-            : Math.max(LEAST_COMMON_SHARDS, shards / SHARDS_PER_COMMON_SHARD);
+            : Math.max(forTopics, Math.max(LEAST_COMMON_SHARDS, shards / SHARDS_PER_COMMON_SHARD));
     totalBytes = 1 + tables.stream().mapToDouble(Listing::bytes).sum();
     totalWrites = 1 + tables.stream().mapToDouble(Listing::writes).sum();
     totalTables = tables.size();

@@ -27,6 +27,16 @@ public final class Sizing {
   private static final long BYTES_PER_SHARD = 8_000_000_000L;
   private static final int SHARDS_OF_ANY_KAFKA = 16;
   private static final int SHARDS_PER_BROKER = 4;
+
+  /**
+   * A broker's work for one commit grows faster than that commit's partitions there, and delays all
+   * its replication. See journal/commit-path.md.
+   */
+  private static final int TOPICS_PER_SHARD_AND_BROKER = 100;
+
+  /** So few fit the shards that any pipeline leaves to its small tables, on two brokers. */
+  private static final int FEW_TOPICS = 800;
+
   private static final int BUSY_PARTITIONS_PER_SHARD = 2;
   private static final long LEAST_PARTITION_BYTES = 128_000_000;
 
@@ -53,8 +63,11 @@ public final class Sizing {
     this.config = config;
     this.shards = shards;
     this.mostPartitions = mostPartitions;
+    // A small database can have that many too, for its topics.
     totalBytes =
-        included.isEmpty() && shards > LEAST_SHARDS ? shards * BYTES_PER_SHARD : bytes(included);
+        included.isEmpty() && shards > SHARDS_OF_ANY_KAFKA
+            ? shards * BYTES_PER_SHARD
+            : bytes(included);
     familyBytes =
         included.stream()
             .filter(table -> Families.isLeaf(config, table.name(), table.parents()))
@@ -90,7 +103,8 @@ public final class Sizing {
 
   /**
    * Those of a new pipeline with these tables. Each costs commits for good, and speeds the copy up
-   * only if there is a reader to feed it and a broker to take its records.
+   * only if there is a reader to feed it and a broker to take its records. Thousands of topics need
+   * shards whatever the readers.
    *
    * @param connections the cluster's limit
    */
@@ -100,10 +114,22 @@ public final class Sizing {
       return config.shards();
     }
     int fed = Math.min(shardsFor(bytes(included)), rounded(Source.readerConnections(connections)));
-    return fed <= SHARDS_OF_ANY_KAFKA
-        ? fed
+    int wanted = Math.max(fed, rounded(shardsForTopics(config, included, brokers)));
+    return wanted <= SHARDS_OF_ANY_KAFKA
+        ? wanted
         : Math.clamp(
-            rounded((long) SHARDS_PER_BROKER * brokers.getAsInt()), SHARDS_OF_ANY_KAFKA, fed);
+            rounded((long) SHARDS_PER_BROKER * brokers.getAsInt()), SHARDS_OF_ANY_KAFKA, wanted);
+  }
+
+  /** How many keep commits quick if all these tables are busy. A lone broker replicates nothing. */
+  static int shardsForTopics(Config config, Collection<Listing> included, IntSupplier brokers) {
+    long topics =
+        included.stream()
+            .map(table -> config.topics().place(table.name(), table.parents(), List.of()).topic())
+            .distinct()
+            .count();
+    int count = topics > FEW_TOPICS ? brokers.getAsInt() : 1;
+    return count > 1 ? (int) Math.ceilDiv(topics, TOPICS_PER_SHARD_AND_BROKER * count) : 0;
   }
 
   private static int shardsFor(long bytes) {

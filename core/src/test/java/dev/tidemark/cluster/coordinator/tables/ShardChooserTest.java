@@ -13,12 +13,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardChooserTest {
   private static final long GIANT_BYTES = 80_000_000_000L;
 
   private final List<Listing> tables = new ArrayList<>();
   private final Map<TableName, Placement> placed = new HashMap<>();
+  private int shardsForTopics;
 
   @Test
   void eachGiantHasItsShardsToItselfAlsoWhenTablesComeLater() {
@@ -42,6 +45,16 @@ class ShardChooserTest {
     assertThat(taken).hasSize(27);
     assertThat(place(32, giants.subList(9, 11), 6)).hasSizeGreaterThanOrEqualTo(2);
     assertThat(place(32, small, 1)).hasSizeGreaterThanOrEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4", "7, 7", "14, 16"})
+  void aGiantLeavesTheShardsThatManyTopicsNeed(int needed, int got) {
+    shardsForTopics = needed;
+    List<Listing> giant = list(1, GIANT_BYTES, 0);
+    List<Listing> small = list(4_000, 100_000, 1_000);
+    assertThat(place(16, giant, 32)).hasSizeGreaterThanOrEqualTo(8);
+    assertThat(place(16, small, 1)).hasSize(got);
   }
 
   @Test
@@ -71,7 +84,7 @@ class ShardChooserTest {
 
   /** Returns the shards that these tables got. */
   private Set<Integer> place(int shards, List<Listing> homeless, int lanes) {
-    ShardChooser chooser = new ShardChooser(shards, tables, placed);
+    ShardChooser chooser = new ShardChooser(shards, shardsForTopics, tables, placed);
     Set<Integer> used = new HashSet<>();
     for (Listing table : homeless) {
       List<Integer> chosen = chooser.place(table, lanes);

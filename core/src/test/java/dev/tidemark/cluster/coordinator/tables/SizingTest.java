@@ -57,6 +57,23 @@ class SizingTest {
     assertThat(connections(config(WIDE), tables, spare)).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2000, 3, per-table, 8",
+    "4000, 3, per-table, 16",
+    "4000, 3, shared, 8",
+    "4000, 1, per-table, 8",
+    "4000, 12, per-table, 8",
+    "20000, 3, per-table, 16",
+    "20000, 8, per-table, 32"
+  })
+  void manyTopicsOnFewBrokersGetMoreShards(int count, int brokers, String topics, int shards) {
+    List<Listing> tables = IntStream.range(0, count).mapToObj(n -> table("t" + n, MB)).toList();
+
+    assertThat(shards(config("output.topics = '" + topics + "'"), tables, AMPLE, brokers))
+        .isEqualTo(shards);
+  }
+
   @Test
   void aGiantGetsItsShareAndThousandsOfOthersKeepOne() {
     List<Listing> tables = new ArrayList<>(List.of(table("giant", 6000 * GB)));
@@ -106,6 +123,7 @@ class SizingTest {
     Listing table = table("t", GB);
 
     assertThat(new Sizing(config(""), 8, List.of(), _ -> 1000).lanes(table)).isEqualTo(7);
+    assertThat(new Sizing(config(""), 16, List.of(), _ -> 1000).lanes(table)).isEqualTo(7);
     assertThat(new Sizing(config(""), 128, List.of(), _ -> 1000).lanes(table)).isOne();
   }
 
