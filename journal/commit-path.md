@@ -50,7 +50,16 @@ That is less than the gain, so the explanation is incomplete. With 32 shards the
 **So a new pipeline gets a shard for every 100 topics on each broker** (`Sizing.shardsForTopics`), and giants get no shards of their own at the expense of those.
 The rule rests on three brokers alone. That it goes by brokers is inferred from the source. A lone broker has no followers, was not measured, and keeps 8.
 
-The cost is two cores of the brokers and 0.7 of the node, as the quicker commits are also more. Spacing the commits would give that back, and the lag with it.
+Three runs of each build then took turns at default settings. The later one also has the other changes to the copy since 620227fa. All were exact.
+
+| | p99, s | brokers' CPU, s | node's CPU, s |
+|---|---|---|---|
+| 620227fa, which chose 8 shards | 2.49, 3.84, 3.17 | about 120 | about 25 |
+| de9f10fa with this rule, which chose 16 | 1.40, 1.47, 1.96 | about 160 | about 37 |
+
+**The target of 2 s is met, with four consumers.** There is no sound run with many: the only one is among the spoilt runs below. The aim of making 4,000 topics cheaper for the brokers is **missed**, as they now cost more.
+
+The cost is two to three cores of the brokers and 0.7 of the node, as the quicker commits are also more. Spacing the commits would give that back, and the lag with it.
 A run with gaps of 1.5 s beside a copy was cut off by my own time limit, as were those with 8 and 32 shards, so that trade was not measured.
 
 An earlier set of runs is of no use for comparing: the machine waited 170 to 540 s for its host in each. Their p99s were 3.4 s before the changes, and 3.6 and 4.6 s after them. With 40 consumers it was 3.9 s, and with four fetchers 3.5 s, and in those two the source fell short of its rate.
