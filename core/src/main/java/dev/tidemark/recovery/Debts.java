@@ -92,6 +92,20 @@ record Debts(
                 && (last.events() == null
                     ? config.asksOnlyForEvents(table, record.parents())
                     : last.events().only());
+    Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
+    if (hasOnlyEvents
+        && !retired
+        && !hasMoved
+        && lane == 0
+        && last != null
+        && last.events() != null) {
+      // It owes a gap record, even if it is dropped before its next start.
+      Capture capture =
+          new Capture(
+              shape, table, config.settings(name, record.parents(), List.of(last)), List.of());
+      return Optional.of(
+          new Debt(capture.withEvents(last.events()), last, new Abandoned(1, 0L, false, 0)));
+    }
     if (hasOnlyEvents
         || (retired && (hasMoved || isGone))
         || (!awaitsItsMove && leftRows.stay(name, record.parents(), last))) {
@@ -101,7 +115,6 @@ record Debts(
         last == null || last.settings() == null
             ? config.settings(name, record.parents(), Stream.ofNullable(last).toList())
             : last.settings();
-    Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
     Tombstone earlier = requireNonNullElse(record.tombstone(), Tombstone.of(table, List.of()));
     if (!earlier.placement().id().equals(table.id()) || lane >= earlier.seqs().size()) {
       earlier = Tombstone.of(table, List.of());

@@ -47,7 +47,8 @@ record Endings(
         lanes.stream()
             .filter(lane -> !owing.contains(lane))
             .map(lane -> lane.raise(Tombstone.of(lane.placement(), List.of())));
-    return Stream.of(all, debts.stream().map(Endings::tombstone), left)
+    return Stream.of(
+            all, debts.stream().filter(debt -> !debt.isOnlyAGap()).map(Endings::tombstone), left)
         .flatMap(each -> each)
         .toList();
   }
@@ -66,7 +67,10 @@ record Endings(
   }
 
   private Set<LaneProgress> owingLanes() {
-    return debts.stream().flatMap(debt -> Stream.ofNullable(debt.last())).collect(toSet());
+    return debts.stream()
+        .filter(debt -> !debt.isOnlyAGap())
+        .flatMap(debt -> Stream.ofNullable(debt.last()))
+        .collect(toSet());
   }
 
   private boolean ends(TableRecord table) {

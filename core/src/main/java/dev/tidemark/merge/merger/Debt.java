@@ -39,7 +39,24 @@ public record Debt(
     return records.partial() && !capture.settings().format().hasTruncate();
   }
 
+  /** Whether it owes no rows, but only a gap record in the events topic of a table with no copy. */
+  public boolean isOnlyAGap() {
+    return capture.events() != null
+        && capture.events().only()
+        && last != null
+        && !last.usesItsTopic();
+  }
+
   SavedLane lane(long seqBase) {
+    if (isOnlyAGap()) {
+      EventsWriter.Lost lost =
+          new EventsWriter.Lost(capture, capture.placement().baseAfter(seqBase));
+      return SavedLane.blank(
+          capture.placement(),
+          index,
+          LaneOutput.Saved.NEW,
+          new EventsWriter.Saved(null, false, lost));
+    }
     LaneEmitter.Saved emitted =
         last == null
             ? new LaneEmitter.Saved(records.fromSeq() - 1, 0, records.fromSeq(), Digest.EMPTY)

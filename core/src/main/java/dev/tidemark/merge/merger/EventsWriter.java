@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
@@ -21,27 +22,40 @@ final class EventsWriter {
   record Owed(long from, long to, boolean lost) {}
 
   /** If {@code handedOver}, its table has moved, and another lane writes the events. */
-  record Saved(@Nullable Owed owed, boolean handedOver) {}
+  record Saved(@Nullable Owed owed, boolean handedOver, @Nullable Lost lost) {}
+
+  /**
+   * A table with no copy whose history was lost. It may be gone before a start brings its topic.
+   */
+  record Lost(Capture table, long seqBase) {}
 
   private final LaneState lane;
   private final HeldRecord held;
   private @Nullable Owed owed;
   private boolean isHandedOver;
+  private @Nullable Lost lost;
 
   EventsWriter(LaneState lane, @Nullable Saved saved) {
     this.lane = lane;
     owed = saved == null ? null : saved.owed();
     isHandedOver = saved != null && saved.handedOver();
+    lost = saved == null ? null : saved.lost();
     held = new HeldRecord((to, change, ending) -> lane.shard.output.event(to, change, ending));
   }
 
   /** Null if there is nothing to save. */
   @Nullable Saved save() {
-    return owed == null && !isHandedOver ? null : new Saved(owed, isHandedOver);
+    return owed == null && !isHandedOver && lost == null
+        ? null
+        : new Saved(owed, isHandedOver, lost);
   }
 
   boolean hasTopic() {
     return lane.eventsTopic() != null;
+  }
+
+  boolean isInherited() {
+    return lost != null;
   }
 
   boolean owes() {
@@ -100,7 +114,12 @@ final class EventsWriter {
         // The topic of a table that has ended stands still until a namesake comes.
         pay(to);
       }
+    } else if (owed != null && lost != null && lane.work() instanceof Work.Retired) {
+      lane.output.emitter.raiseEarlySeq(lost.seqBase);
+      pay(new Lane(requireNonNull(lost.table.events()).capture(lost.table), 0));
+      lost = null;
     }
+    lost = lane.hasTable() ? null : lost;
     held.release(RecordFlags.LAST);
   }
 

@@ -256,6 +256,11 @@ final class LaneState {
     freeze(Recopy.GAP);
   }
 
+  /** Whether it has crossed a lost history, and has yet to settle what it owes. */
+  boolean isDebt() {
+    return output.isInherited() || eventsWriter.isInherited();
+  }
+
   boolean hasTable() {
     return table != null;
   }

@@ -182,7 +182,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** Only for a merger whose lanes are all debts. */
   @Override
   public void restart(int epoch, long pos) {
-    if (!lanes.all().stream().allMatch(lane -> lane.output.isInherited())) {
+    if (!lanes.all().stream().allMatch(LaneState::isDebt)) {
       throw new IllegalStateException("no lane may cross into epoch " + epoch);
     }
     shard.epoch = epoch;

@@ -91,7 +91,8 @@ public record MergerState(
   public boolean hasMarkedLanes() {
     return lanes.stream()
         .anyMatch(lane ->
-            lane.output().inherited() == null
+            (lane.output().inherited() == null
+                    && (lane.eventsWriter() == null || lane.eventsWriter().lost() == null))
                 || lane.generation() != 0
                 || !(lane.events() instanceof Events.Unseen));
   }

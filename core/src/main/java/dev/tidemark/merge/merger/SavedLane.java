@@ -49,6 +49,14 @@ record SavedLane(
   }
 
   static SavedLane blank(Placement placement, int index, LaneOutput.Saved output) {
+    return blank(placement, index, output, null);
+  }
+
+  static SavedLane blank(
+      Placement placement,
+      int index,
+      LaneOutput.Saved output,
+      EventsWriter.@Nullable Saved eventsWriter) {
     Work work = new Work.Pending(false);
     Events events = new Events.Unseen();
 
@@ -70,6 +78,6 @@ record SavedLane(
         placement.slot(index).rank(),
         0,
         null,
-        null);
+        eventsWriter);
   }
 }
