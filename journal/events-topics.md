@@ -57,7 +57,7 @@ A lane that has heard of a new table and awaits its start already follows it, an
 Any doubt makes it `pending` as usual, and the next start makes it stream again, with no gap.
 
 9. **A streaming lane has never been started in its own topic, and owes nothing there.** One that has ignores such a start, and the coordinator then starts all of the table's lanes with a copy. `check` and a node refuse that config.
-10. **It is not admitted,** so a lost history leaves it no debt, and no rule about a topic's keys concerns it.
+10. **It is not admitted,** so it owes no rows after a lost history, and no rule about a topic's keys concerns it. Its first lane's debt is a gap record, in case the table is dropped before its next start. Seed 1551 found that missing.
 11. **A late start's gap stays open until the barrier,** as in a copy.
 
 | option | why not |
@@ -70,3 +70,9 @@ Any doubt makes it `pending` as usual, and the next start makes it stream again,
 
 It is a record with only headers. The guess was that stock sinks skip it as a tombstone. Debezium's JDBC sink does not: it stops, as the key is null.
 No record was found that both it and Flink would skip, so the handover uses Kafka Connect's own filter on a header.
+
+## Sweeps
+
+About 1,850 seeds with events from 0 to 6,000 were run while this was built, and 924 from 6,000 to 9,000. Of the 1,232 below 3,200, only seed 1551 failed in the last sweep.
+After its fix, the 246 of those with `copy = false` passed, as did all seeds below 500. That fix has not been run on a real Kafka with a dropped table.
+The cost to tables without events has not been timed.
