@@ -18,7 +18,7 @@ A keyless table's repair held one snapshot for its whole read.
 A table that is read whole, alone or in a batch, is read before its topic, and once. If it differs, its window stays open while the topic is read.
 
 A table that is scanned first gets a scan that stores only each piece's digest. It resumes as any stored scan does, and needs no key: with no change at all, every snapshot has the same rows.
-A lane knows of a change by its early seq, which `Frozen` has from the repair's start. So the planner sees a change in any lane, and ends the comparison at once.
+A lane reports in `Frozen` whether it has had a change since the repair began. So the planner sees a change in any lane, and ends the comparison at once.
 If a change comes between the last report and the mark, its lane starts again, since the other lanes go live there.
 
 A large table that was written to only during the gap is therefore read twice. That is the price of this design.
@@ -72,6 +72,20 @@ A keyed table of 190-byte rows had 0.01% of them changed in a gap, beside an unt
 | With half of the topic expired: MB read | 405 | 3 | 2,610 | 7 |
 | The same: times that the source gave the table | 1.07 | **2.03** | 1.01 | **2.01** |
 
+These were timed on 16 quiet cores each, three times in turns. The later build also has that day's other changes. `verify` found each run of the large table exact, and the small tables were only awaited until they were live.
+
+| | before | after |
+|---|---|---|
+| The repair of those 4,000,000 rows, s | 26.5, 27.8, 25.7 | 14.5, 14.9, 15.8 |
+| Its topic of 288 MB, MB read | 4,770, 4,766, 4,667 | 322, 326, 326 |
+| 3,000 tables of ten rows in a shared topic: their start, s | 25, 23, 22 | 17, 17, 16 |
+| A gap in which one of them changed, s | 15, 17, 16 | 9, 8, 9 |
+| Their topic, MB read | 72, 70, 70 | under 0.05 |
+
+In one run on 20 cores, 30,000 such tables started in 104 s and were repaired in 59 s, with 0.4 MB read back. A gap in which all of them change was not measured.
+
+Ten rows of another table took 1,000 updates/s while 550,000 rows were repaired under a cap of 1 MiB/s. An update took at most 220 µs beside a keyed table and 221 µs beside a keyless one, against 216 and 215 µs before the repair, in one run each.
+
 A first version read the smaller topic 1.42 times. A batch there is about 1 MB, and each cut fetched the same one three or four times. Letting the last probe go on as the read, and halving the number of cuts, brought that to 1.10.
 A topic of only a few batches can still be read more than 1.2 times.
 
@@ -82,4 +96,4 @@ The simulator at first did not catch a comparison that was trusted under writes.
 - **A table that differs still sends all its rows through `_runs`,** and those of its topic, and a keyed one stages all its rows too. A keyed repair by page would stage only the difference, but the relay would look up the page of every change to every large table.
 - **A second gap keeps only the corrections that were emitted.** The source's pieces cannot be kept. Those of the earlier output could, if nothing has been emitted since, but runs live only as long as their generation's window.
 - **A digest is of no use once rows have been altered,** so such a table always has its topic read.
-- **WAL summaries** are not used. They must be asked from the lost slot's `restart_lsn`, which nothing records.
+- **WAL summaries** are not used. They must be asked from the lost slot's `restart_lsn`, which nothing records. So an untouched table is still read once from the source.

@@ -15,6 +15,10 @@ A whole state follows once half of the lanes differ, a lane has gone, the partia
 | The changes go into each commit's place | No new record, but a place is written up to 50 times a second. |
 | **Each holds all changes since the last whole state** | Chosen. The latest record of each key is still all that counts. |
 
+## Figures
+In one run, 30,000 tables of ten rows wrote 51 MB of checkpoints in a start of 104 s, 0.5 MB in 20 idle seconds, and 39 MB in the repair after a gap.
+The 290 MB above are of 0.7.0 on a busy machine, in a start of 229 s, so only part of that gain is this change's. It was not timed by itself.
+
 ## What it costs
 - A successor reads up to 300 commits, and not two seconds of them.
 - If Kafka loses the checkpoints under a running merger, its partial states join nothing until its next whole one. A takeover in that time stops the shard, as for any lost checkpoints. That window was two seconds, and is now up to a minute.
