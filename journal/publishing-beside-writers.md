@@ -46,3 +46,23 @@ With no publishing, the copy's p99 in a typical stretch was 5 to 8 ms, against 3
 - **The trial's own collector** was a wrong guess. Its writers pause for 4 to 34 ms every 10 s, and with ZGC the figures were alike.
 - **The source stalls by itself.** In most runs the p99 was 40 to 90 ms for 3 to 10 s before a checkpoint ended, also while the nodes only followed. [Filling new log segments](brake.md#what-slows-the-writers) is the likely cause, but it was not traced again.
   One such stretch decides the p99 of a whole period, so the ratio of two periods' p99 came out anywhere from 0.4 to 11.
+
+## Where it ends
+
+**Both targets are missed.** These runs took turns on 32 cores, with `--control-seconds 10`, and all were exact. There was time for only three.
+f1a3d823 has all of the release's work on speed, so they do not show what this work gains by itself.
+
+| | 620227fa | f1a3d823 | target |
+|---|---|---|---|
+| Seconds until all are live | 94 | 59, 55 | 40 |
+| Writers' p99 during the copy, ms | 28 | 25, 15 | Twice that while following, which is about 7 |
+| The same in a typical second | 6.6 | 7.8, 6.3 | |
+| Their p99 while following, ms | 40 | 54, 6.3 | |
+| Worst lag, s | 2.9 | 4.4, 2.8 | 5 |
+
+The source's own stalls made the 40 and the 54. Without one, following has a p99 of 3 to 4 ms. The 55 s of 0.7.0 came from another day's machine, and were not run again.
+
+- **The time is now that of the start.** Nine tenths of the rows were out after about 40 s, when only half of the tables had started. The rests cause much of that: three earlier runs without them had started all tables after 39 to 47 s.
+- **The writers are harmed most by the reads, which are faster now.** From 18 to 33 s the copy read about a million rows a second while tables were published. The source used 6 to 7 of its 10 cores, and the p99 was 21 to 41 ms.
+  That is **worse than the 7 to 12 ms** of the slower 620227fa in the same phase. Once the large tables were done, publishing went on at a p99 of 6 to 14 ms.
+- So the writers have not won yet. The brake doubles its rate until a first cut, and while tables start it doubts what is usual, so it probably takes the copy's strain for the source's own. Holding its growth back during a start is the next thing to try.
