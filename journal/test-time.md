@@ -57,4 +57,4 @@ The rig was left alone. In those two tests the largest costs were the broker's r
 In the loaded run a node's restart took 7 to 9 s, which we took for an idle wait. Alone it took under 3 s.
 
 **The model was wrong.** With 17 forks, and a few cores taken by other work, the run took 37.5 minutes at a load of 120 to 285. The classes took 1.7 times as long as the model had them.
-The whole costs 750 minutes of CPU, which is 23 minutes of 32 cores, so only less work can bring it to 20. `service` now has 14 forks, to keep time-outs away.
+The whole costs 750 minutes of CPU, which is 23 minutes of 32 cores, so only less work can bring it to 20. With 14 forks the load was still 200, and a test timed out, so `service` has 11.

@@ -105,7 +105,7 @@
           <plugin>
             <artifactId>maven-failsafe-plugin</artifactId>
             <configuration>
-              <forkCount>0.45C</forkCount>
+              <forkCount>0.35C</forkCount>
               <runOrder>balanced</runOrder>
               <runOrderStatisticsFileChecksum>times</runOrderStatisticsFileChecksum>
             </configuration>
