@@ -160,3 +160,9 @@ These were changed with [their fixes](left-rows-and-debts.md), and someone else 
 | `Retellings` | Equal records count as repeated only if another owner told them. | One transaction can make both. |
 | `ScanSourceTest` | Deleted with its class. | `ScanJobTest` has the primary's token. A failover no longer ends such a scan. |
 | `FamilyShortcutsTest.aNamesakeStartsAboveTheRowsThatWereLeft` | It edits `StartPlan`, and asks for the same words. | The edit in `LaneStarter` now mostly crashed, which does not count. Seeds 93, 114 and 196 catch the new one. |
+
+## The ids of a restored release's topics
+
+`UpgradeIT.outputGoesOnAsThatReleaseWouldHave` once got six `seq`s twice for 0.4.0, on an overloaded machine. `SavedRelease` took the new topics' ids from a list that a broker can give too early, and wrote zero for one that was missing.
+The upgrade then took that topic for another, and did not look for its last records. Leaving that one id out on purpose gave the same failure, record for record. That the list was short in the failed run is inferred from this.
+The ids now come from the answer to the request that makes the topics. No assertion changed, and nobody else has checked this change.

@@ -128,7 +128,11 @@ final class SavedRelease {
         tables.add(
             new NewTopic(topic, width, (short) 1)
                 .configs(Map.of("segment.index.bytes", "131072"))));
-    admin.createTopics(tables).all().get();
+    // A broker can leave a topic out of its list for a moment after it has been made.
+    var created = admin.createTopics(tables);
+    for (NewTopic table : tables) {
+      ids.put(table.name(), created.topicId(table.name()).get());
+    }
     admin
         .describeTopics(admin.listTopics().names().get())
         .allTopicNames()
