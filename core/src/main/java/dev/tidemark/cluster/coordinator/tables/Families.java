@@ -72,6 +72,11 @@ public final class Families {
     }
   }
 
+  /** How many tables the catalog had at this look, in families or not. */
+  int knownTables() {
+    return records.size();
+  }
+
   private void offer(Placement leaf) {
     if (leaf.family()) {
       models.putIfAbsent(leaf.topic(), leaf);

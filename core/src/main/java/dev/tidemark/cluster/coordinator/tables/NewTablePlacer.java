@@ -213,7 +213,9 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
 
   /** The load of the shards is not known here, so the name picks them. */
   private Placement place(TableName name, List<TableName> parents, long bytes, Families families) {
-    int lanes = Sizing.of(config, shards, List.of(), catalog).lanes(name, parents, bytes);
+    int lanes =
+        Sizing.guessed(config, shards, families.knownTables(), Sizing.mostPartitions(catalog))
+            .lanes(name, parents, bytes);
     return families.place(name, parents, ShardChooser.byName(name.toString(), lanes, shards));
   }
 }

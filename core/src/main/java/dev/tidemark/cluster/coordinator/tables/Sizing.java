@@ -52,7 +52,6 @@ public final class Sizing {
   /**
    * For one look at the tables.
    *
-   * @param included empty if they are not known; the shards then tell roughly how much there is
    * @param mostPartitions how many a topic of this name may be given
    */
   public Sizing(
@@ -60,14 +59,19 @@ public final class Sizing {
       int shards,
       Collection<Listing> included,
       ToIntFunction<String> mostPartitions) {
+    this(config, shards, included, bytes(included), mostPartitions);
+  }
+
+  private Sizing(
+      Config config,
+      int shards,
+      Collection<Listing> included,
+      long totalBytes,
+      ToIntFunction<String> mostPartitions) {
     this.config = config;
     this.shards = shards;
     this.mostPartitions = mostPartitions;
-    // A small database can have that many too, for its topics.
-    totalBytes =
-        included.isEmpty() && shards > SHARDS_OF_ANY_KAFKA
-            ? shards * BYTES_PER_SHARD
-            : bytes(included);
+    this.totalBytes = totalBytes;
     familyBytes =
         included.stream()
             .filter(table -> Families.isLeaf(config, table.name(), table.parents()))
@@ -77,13 +81,24 @@ public final class Sizing {
                     Collectors.summarizingLong(Listing::bytes)));
   }
 
-  /** A topic that exists may be all that its owner allows, or that its consumers read. */
   static Sizing of(Config config, int shards, Collection<Listing> included, Catalog catalog) {
-    return new Sizing(
-        config,
-        shards,
-        included,
-        topic -> appliesTo(catalog) ? catalog.partitionsOf(topic).orElse(Integer.MAX_VALUE) : 1);
+    return new Sizing(config, shards, included, mostPartitions(catalog));
+  }
+
+  /**
+   * For the relay, which has no list of the database's tables. Shards beyond those that a small
+   * database with as many tables would have tell roughly how much data there is.
+   */
+  static Sizing guessed(
+      Config config, int shards, int tables, ToIntFunction<String> mostPartitions) {
+    int ofSmallDatabase = tables > FEW_TOPICS ? SHARDS_OF_ANY_KAFKA : LEAST_SHARDS;
+    long totalBytes = shards > ofSmallDatabase ? shards * BYTES_PER_SHARD : 0;
+    return new Sizing(config, shards, List.of(), totalBytes, mostPartitions);
+  }
+
+  /** A topic that exists may be all that its owner allows, or that its consumers read. */
+  static ToIntFunction<String> mostPartitions(Catalog catalog) {
+    return topic -> appliesTo(catalog) ? catalog.partitionsOf(topic).orElse(Integer.MAX_VALUE) : 1;
   }
 
   /** Whether the pipeline's shards are still to be chosen. */

@@ -118,13 +118,23 @@ class SizingTest {
     assertThat(new Sizing(config(""), 8, List.of(table), _ -> 2).lanes(table)).isEqualTo(2);
   }
 
-  @Test
-  void aTableThatArrivesAloneIsWeighedAgainstWhatTheShardsStandFor() {
-    Listing table = table("t", GB);
+  @ParameterizedTest
+  @CsvSource({"8, 3, 7", "16, 3, 1", "16, 4000, 7", "128, 4000, 1"})
+  void aTableThatArrivesAloneIsWeighedAgainstWhatTheShardsStandFor(
+      int shards, int knownTables, int lanes) {
+    Sizing sizing = Sizing.guessed(config(""), shards, knownTables, _ -> 1000);
 
-    assertThat(new Sizing(config(""), 8, List.of(), _ -> 1000).lanes(table)).isEqualTo(7);
-    assertThat(new Sizing(config(""), 16, List.of(), _ -> 1000).lanes(table)).isEqualTo(7);
-    assertThat(new Sizing(config(""), 128, List.of(), _ -> 1000).lanes(table)).isOne();
+    assertThat(sizing.lanes(table("t", GB))).isEqualTo(lanes);
+  }
+
+  @Test
+  void theRelayAndTheCoordinatorGiveALateTableTheSamePartitions() {
+    Listing late = table("late", 4_500_000_000L);
+    List<Listing> all = List.of(table("giant", 54 * GB), table("large", 16 * GB), late);
+
+    assertThat(Sizing.guessed(config(""), 16, 3, _ -> 1000).lanes(late))
+        .isEqualTo(new Sizing(config(""), 16, all, _ -> 1000).lanes(late))
+        .isEqualTo(2);
   }
 
   private static List<Integer> lanes(String settings, List<Listing> tables) {
