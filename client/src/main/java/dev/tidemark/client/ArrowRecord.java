@@ -8,15 +8,14 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an Arrow IPC stream of one batch, in the four types that the arrow format uses. Arrow's own
@@ -46,7 +45,7 @@ final class ArrowRecord {
   private final boolean compressed;
   private long leftBytes = MAX_PLAIN_BYTES;
 
-  private record Column(String name, ByteBuffer present, IntFunction<Object> values) {}
+  private record Column(ByteBuffer present, IntFunction<Object> values) {}
 
   private ArrowRecord(FlatTable batch, ByteBuffer body) {
     places = batch.vector(BUFFERS, 2 * Long.BYTES);
@@ -63,10 +62,10 @@ final class ArrowRecord {
           FlatTable message = message(in);
           FlatTable batch = message.table(HEADER);
           ArrowRecord record = new ArrowRecord(batch, take(in, message.longAt(BODY_LENGTH)));
-          List<Column> columns = record.columns(schema.tables(FIELDS), 0);
+          IntFunction<Map<String, Object>> rows = record.rows(schema.tables(FIELDS), 0);
 
           return IntStream.range(0, Math.toIntExact(batch.longAt(ROWS)))
-              .mapToObj(row -> guarded(what, () -> new Json(row(columns, row), what)))
+              .mapToObj(row -> guarded(what, () -> new Json(rows.apply(row), what)))
               .iterator();
         });
   }
@@ -83,31 +82,30 @@ final class ArrowRecord {
     }
   }
 
-  private static Map<String, Object> row(List<Column> columns, int row) {
-    Map<String, Object> members = new LinkedHashMap<>();
-    for (Column column : columns) {
-      if (column.present.limit() == 0 || bit(column.present, row)) {
-        members.put(column.name, column.values.apply(row));
-      }
-    }
-    return Collections.unmodifiableMap(members);
-  }
-
-  private List<Column> columns(List<FlatTable> fields, int depth) {
+  private IntFunction<Map<String, Object>> rows(List<FlatTable> fields, int depth) {
     Objects.checkIndex(depth, MAX_DEPTH);
+    RowMap.Names names = new RowMap.Names(fields.stream().map(field -> field.text(NAME)).toList());
     List<Column> columns = new ArrayList<>();
     for (FlatTable field : fields) {
       ByteBuffer present = nextBuffer();
-      columns.add(new Column(field.text(NAME), present, values(field, depth)));
+      columns.add(new Column(present, values(field, depth)));
     }
-    return columns;
+    return row -> {
+      @Nullable Object[] cells = new Object[columns.size()];
+      for (int at = 0; at < cells.length; at++) {
+        Column column = columns.get(at);
+        if (column.present.limit() == 0 || bit(column.present, row)) {
+          cells[at] = column.values.apply(row);
+        }
+      }
+      return new RowMap(names, cells);
+    };
   }
 
   private IntFunction<Object> values(FlatTable field, int depth) {
     int type = field.byteAt(TYPE);
     if (type == STRUCT) {
-      List<Column> children = columns(field.tables(CHILDREN), depth + 1);
-      return row -> row(children, row);
+      return rows(field.tables(CHILDREN), depth + 1)::apply;
     }
     ByteBuffer values = nextBuffer();
     return switch (type) {

@@ -58,6 +58,9 @@ final class Cursor {
 
   private long openedLastSeq;
 
+  /** For the schema of the last record. */
+  private @Nullable JsonShortcut shortcut;
+
   /** The cursors of all the table's lanes. */
   private final Supplier<List<Cursor>> lanes;
 
@@ -203,12 +206,7 @@ final class Cursor {
 
   private void deliver(LaneRecord laneRecord, long toSeq, boolean doubtful, List<Change> changes) {
     if (!opened.hasNext() || openedLastSeq != laneRecord.lastSeq()) {
-      Schema schema = schemas.of(laneReport.id(), laneRecord.seq());
-      // Every lane of a table may have such a record open at once.
-      opened =
-          toSeq < laneRecord.lastSeq()
-              ? laneRecord.rows(schema)
-              : laneRecord.open(schema).iterator();
+      opened = open(laneRecord, toSeq);
       openedLastSeq = laneRecord.lastSeq();
     }
     do {
@@ -229,6 +227,23 @@ final class Cursor {
       rows = Rows.OWED;
     } while (opened.hasNext() && seq < toSeq);
     opened = opened.hasNext() ? opened : Collections.emptyIterator();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A record for each row is too often to compare columns.
+  private Iterator<LaneRecord.Row> open(LaneRecord laneRecord, long toSeq) {
+    Schema schema = schemas.of(laneReport.id(), laneRecord.seq());
+    if (laneRecord.isJson()) {
+      shortcut =
+          shortcut != null && shortcut.schema == schema ? shortcut : new JsonShortcut(schema);
+      LaneRecord.Row usual = shortcut.read(laneRecord);
+      if (usual != null) {
+        return List.of(usual).iterator();
+      }
+    }
+    // Every lane of a table may have such a record open at once.
+    return toSeq < laneRecord.lastSeq()
+        ? laneRecord.rows(schema)
+        : laneRecord.open(schema).iterator();
   }
 
   void takeEarly(LaneRecord laneRecord, List<Change> changes) {

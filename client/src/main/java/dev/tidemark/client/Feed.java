@@ -24,6 +24,7 @@ final class Feed {
   final boolean early;
 
   private final Selection selection;
+  private final LaneHeaders headers = new LaneHeaders();
   private final Map<LaneId, Cursor> cursors = new HashMap<>();
   private final Deque<LaneRecord> queue = new ArrayDeque<>();
 
@@ -151,7 +152,8 @@ final class Feed {
   }
 
   private Optional<LaneRecord> wanted(ConsumerRecord<byte[], byte[]> record) {
-    return LaneRecord.of(record, unnamedEpoch)
+    return headers
+        .read(record, unnamedEpoch)
         .filter(one -> one.offset() >= rewoundFrom || one.place().compareTo(rewoundAt) >= 0)
         .filter(one -> selection.includes(one.lane().table()));
   }
@@ -242,7 +244,7 @@ final class Feed {
     }
     List<Cursor> owed = cursors.values().stream().filter(cursor -> cursor.owes(early)).toList();
     scout.add(
-        records.stream().flatMap(record -> LaneRecord.of(record, unnamedEpoch).stream()).toList(),
+        records.stream().flatMap(record -> headers.read(record, unnamedEpoch).stream()).toList(),
         nextOffset,
         owed,
         limitBytes);

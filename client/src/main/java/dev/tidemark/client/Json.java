@@ -15,6 +15,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -41,6 +42,21 @@ record Json(Map<String, Object> members, String what) {
     } catch (JacksonException e) {
       throw damaged(what);
     }
+  }
+
+  /** The string that lies there with its quotes, or null if it is damaged. */
+  static @Nullable String string(byte[] bytes, int from, int to) {
+    try (JsonParser in = FACTORY.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
+      return in.nextStringValue();
+    } catch (JacksonException e) {
+      return null;
+    }
+  }
+
+  static String quote(String text) {
+    StringBuilder quoted = new StringBuilder("\"");
+    JsonStringEncoder.getInstance().quoteAsString(text, quoted);
+    return quoted.append('"').toString();
   }
 
   static Json versioned(byte[] bytes, String what) {

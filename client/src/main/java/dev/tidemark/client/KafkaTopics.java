@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -9,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -64,25 +67,26 @@ final class KafkaTopics implements Topics {
   @Override
   public Identity identity() {
     String topic = pipeline + ".schemas";
+    String progressTopic = pipeline + ".progress";
+    followClock();
+    DescribeTopicsResult both = admin.describeTopics(List.of(topic, progressTopic));
     TopicDescription schemas =
-        describe(topic)
+        description(both, topic)
             .orElseThrow(() ->
                 new SubscriptionException(
                     "Kafka has no topic "
                         + topic
                         + "; check the pipeline's name, and that it has started"));
-    TopicDescription progress = describe(pipeline + ".progress").orElse(schemas);
+    TopicDescription progress = description(both, progressTopic).orElse(schemas);
     return new Identity(
         schemas.topicId().toString(),
         Math.min(schemas.partitions().size(), progress.partitions().size()),
         progress.topicId().toString());
   }
 
-  private Optional<TopicDescription> describe(String topic) {
-    followClock();
+  private static Optional<TopicDescription> description(DescribeTopicsResult all, String topic) {
     try {
-      return Optional.ofNullable(
-          await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
+      return Optional.of(await(requireNonNull(all.topicNameValues().get(topic))));
     } catch (UnknownTopicOrPartitionException e) {
       return Optional.empty();
     }

@@ -1,15 +1,8 @@
 package dev.tidemark.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.Header;
 
 /**
  * One Kafka record of a lane. Its headers place it, so its value is decoded only on delivery.
@@ -38,45 +31,16 @@ record LaneRecord(
   /** {@code exact} says that the lane equals the source after this change. */
   record Row(Change change, boolean exact) {}
 
-  /**
-   * Empty for another program's record. It is no lane's, and hides no loss, as that shows in the
-   * seqs. A record that names no epoch counts as one of {@code unnamedEpoch}.
-   */
-  static Optional<LaneRecord> of(ConsumerRecord<byte[], byte[]> record, int unnamedEpoch) {
-    String table = header(record, "table");
-    String lane = header(record, "lane");
-    String placement = header(record, "placement");
-    String seq = header(record, "seq");
-    String lastSeq = header(record, "last_seq");
-    String epoch = header(record, "epoch");
-    String afterSeq = header(record, "after_seq");
-    try {
-      return Optional.of(
-          new LaneRecord(
-              new LaneId(
-                  table,
-                  placement.isEmpty() ? 0 : Integer.parseInt(placement),
-                  lane.isEmpty() ? 0 : Integer.parseInt(lane)),
-              record.offset(),
-              Long.parseLong(seq),
-              Long.parseLong(lastSeq.isEmpty() ? seq : lastSeq),
-              new SourcePosition(
-                  epoch.isEmpty() ? unnamedEpoch : Integer.parseInt(epoch),
-                  Long.parseLong(header(record, "pos"))),
-              afterSeq.isEmpty() ? UNORDERED : Long.parseLong(afterSeq),
-              numbers(record),
-              Objects.requireNonNullElse(record.value(), new byte[0])));
-    } catch (NumberFormatException e) {
-      return Optional.empty();
-    }
-  }
-
   long pos() {
     return place.pos();
   }
 
   long bytes() {
     return OVERHEAD_BYTES + (long) Long.BYTES * numbers.length + value.length;
+  }
+
+  boolean isJson() {
+    return value.length > 0 && value[0] == '{';
   }
 
   boolean isNumbered() {
@@ -114,9 +78,7 @@ record LaneRecord(
   Iterator<Row> rows(Schema schema) {
     String what = "record " + seq + " of " + lane.table();
     Iterator<Json> rows =
-        value.length > 0 && value[0] == '{'
-            ? List.of(Json.parse(value, what)).iterator()
-            : ArrowRecord.read(value, what);
+        isJson() ? List.of(Json.parse(value, what)).iterator() : ArrowRecord.read(value, what);
     if (!rows.hasNext()) {
       throw Json.damaged(what);
     }
@@ -157,28 +119,5 @@ record LaneRecord(
         row.has("ts") ? row.number("ts") : 0,
         row.has("origin") ? row.label("origin", Change.Origin.class) : Change.Origin.SOURCE,
         op == Change.Op.ALTER ? Alteration.of(row) : null);
-  }
-
-  private static long[] numbers(ConsumerRecord<byte[], byte[]> record) {
-    String first = header(record, "number");
-    if (first.isEmpty()) {
-      return UNNUMBERED;
-    }
-    String steps = header(record, "number_steps");
-    if (steps.isEmpty()) {
-      return new long[] {Long.parseLong(first)};
-    }
-
-    long[] numbers =
-        Arrays.stream((first + "," + steps).split(",", -1)).mapToLong(Long::parseLong).toArray();
-    for (int row = 1; row < numbers.length; row++) {
-      numbers[row] += numbers[row - 1];
-    }
-    return numbers;
-  }
-
-  private static String header(ConsumerRecord<byte[], byte[]> record, String name) {
-    Header header = record.headers().lastHeader(name);
-    return header == null || header.value() == null ? "" : new String(header.value(), UTF_8);
   }
 }

@@ -12,6 +12,7 @@ public final class SubscriptionBuilder {
   private Set<String> tables = Set.of();
   private Selection.Mode mode = Selection.Mode.ROWS;
   private @Nullable Bookmark bookmark;
+  private boolean readsAhead;
 
   SubscriptionBuilder(String pipeline, Map<String, ?> kafka) {
     this.pipeline = pipeline;
@@ -59,9 +60,20 @@ public final class SubscriptionBuilder {
     return this;
   }
 
+  /**
+   * While it is behind, fetches on a second thread, which takes about two fifths of the work for
+   * json records off the caller's (journal/mirror.md). It is off by default, as it may hold 32 MB
+   * more, and gains nothing for a consumer that is slower than the subscription.
+   */
+  public SubscriptionBuilder readAhead() {
+    readsAhead = true;
+    return this;
+  }
+
   /** Connects to Kafka. The pipeline must have been started once. */
   public Subscription open() {
-    return open(new KafkaTopics(pipeline, kafka));
+    Topics topics = new KafkaTopics(pipeline, kafka);
+    return open(readsAhead ? new ReadAhead(topics) : topics);
   }
 
   Subscription open(Topics topics) {

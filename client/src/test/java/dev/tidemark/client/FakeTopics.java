@@ -148,7 +148,8 @@ final class FakeTopics {
           return start;
         }
         long next = Math.min(end(partition), offset + 1 + random.nextInt(12));
-        receiver.records(partition, log(partition).subList(offset.intValue(), (int) next), next);
+        receiver.records(
+            partition, List.copyOf(log(partition).subList(offset.intValue(), (int) next)), next);
         return next;
       });
     }

@@ -77,6 +77,24 @@ class SubscriptionTest {
   }
 
   @Test
+  void readingAheadKeepsCutsExactAndEventsOnceThroughDeletions() {
+    int refused = 0;
+    for (int seed = 0; seed < 4 * SEEDS; seed++) {
+      Run run = new Run(seed, seed % 4 == 0);
+      run.readsAhead = true;
+      run.deletion = seed % 4 == 1 ? run.pipeline::recreateTopics : run.deletion;
+      boolean deleting = seed >= SEEDS;
+      try {
+        run.play(deleting);
+      } catch (MissingRecordsException e) {
+        assertThat(deleting).as("seed %d", seed).isTrue();
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(SEEDS / 2, 5 * SEEDS / 2);
+  }
+
+  @Test
   void emptiedTopicsGiveAnErrorThoughNothingFollows() {
     FakePipeline pipeline = new Run(1, false).play(false).pipeline;
     pipeline.deleteAllRecords();
@@ -185,6 +203,7 @@ class SubscriptionTest {
     Cut cut;
     long exactTables;
     Runnable deletion;
+    boolean readsAhead;
 
     private final int seed;
     private final Random random;
@@ -260,7 +279,10 @@ class SubscriptionTest {
       if (subscription != null) {
         wanted.resumeFrom(Bookmark.fromBytes(subscription.bookmark().toBytes()));
       }
-      subscription = (wantsEvents ? wanted.events() : wanted).open(pipeline.topics.connect());
+      Topics topics = pipeline.topics.connect();
+      subscription =
+          (wantsEvents ? wanted.events() : wanted)
+              .open(readsAhead ? new ReadAhead(topics, Runnable::run, 1) : topics);
     }
 
     private void drain() {
