@@ -1,10 +1,12 @@
 #!/usr/bin/env bash
-# Times the mirror's first load against a bare COPY FROM, three times in turn, and then its lag under
-# writes. The source and the target are two databases of one server. It fails unless the mirror is exact.
+# Times the mirror's first load against a bare COPY FROM, TURNS times (3), and then its lag under writes
+# for WRITE_SECONDS (60). The source and the target are two databases of one server. It fails unless the
+# mirror is exact.
 #
 #   mirror-speed.sh LAUNCHER POSTGRES_BIN FIRST_OF_TWO_FREE_PORTS [keyed|keyless [FORMAT [ROWS [CHANGES_PER_SECOND]]]]
 set -euo pipefail
 launcher=$(realpath "$1") port=$3 kind=${4:-keyed} format=${5:-json} rows=${6:-3000000} rate=${7:-30000}
+turns=${TURNS:-3} seconds=${WRITE_SECONDS:-60}
 source "$(dirname "$0")/postgres.sh" "$2" "$port"
 target=${admin%postgres}target
 ask() { "$postgres/psql" -XAtq -v ON_ERROR_STOP=1 "$target" -c "$1"; }
@@ -38,14 +40,14 @@ END
 "$launcher" up --config config.toml --dir run --nodes 1 --heap-mb 1024 >/dev/null
 "$launcher" status --config config.toml --wait-live 600 >/dev/null
 
-for turn in 1 2 3; do
+for turn in $(seq "$turns"); do
   renew
   ask "CREATE TABLE bare ($columns)"
   echo -n "COPY $(timed ask '\copy bare FROM rows') s, its index $(timed ask 'CREATE INDEX ON bare (id)') s, "
   renew
   mirror
   echo "mirror $(timed await_exact) s, load average $(cut -d' ' -f1 /proc/loadavg)"
-  if ((turn < 3)); then kill "$load"; fi
+  if ((turn < turns)); then kill "$load"; fi
 done
 
 # Each transaction inserts 50 rows and updates 50, of which a few are far busier than the rest.
@@ -57,7 +59,7 @@ UPDATE ledger SET amount = amount + 1 WHERE id > :first - 50 AND id <= :first;
 COMMIT;
 END
 sql -c "CREATE SEQUENCE ids START $((rows + 1))"
-"$postgres/pgbench" -n -c 4 -T 60 -R $((rate / 100)) -f writes.sql "$admin" >pgbench.log &
+"$postgres/pgbench" -n -c 4 -T "$seconds" -R $((rate / 100)) -f writes.sql "$admin" >pgbench.log &
 while kill -0 $! 2>/dev/null; do
   ask 'SELECT round(extract(epoch FROM clock_timestamp() - source_time), 2) FROM tidemark_mirror.cut' >>lags
   sleep 0.25

@@ -37,15 +37,12 @@ final class CopyWriter {
     this.blobs = blobs;
   }
 
-  /** {@code table} is SQL, and may have a list of columns. */
+  /** As {@link Database#copyInto}. */
   void into(String table, Consumer<CopyWriter> rows) {
-    CopyIn begun =
-        Database.unchecked(() -> database.copying().copyIn("COPY " + table + " FROM STDIN"));
-    copy = begun;
+    copy = database.copyInto(table);
     length = 0;
     rows.accept(this);
     send();
-    Database.unchecked(begun::endCopy);
   }
 
   void field(@Nullable Object value) {
@@ -81,9 +78,7 @@ final class CopyWriter {
   private void value(Object value, boolean inArray) {
     String text = Cells.text(value);
     if (text.isEmpty() || text.charAt(0) != 0) {
-      for (byte next : text.getBytes(UTF_8)) {
-        escape(next, inArray);
-      }
+      write(text.getBytes(UTF_8), inArray);
       return;
     }
     try {
@@ -97,6 +92,22 @@ final class CopyWriter {
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Most values need no escape, and are copied at once. */
+  private void write(byte[] text, boolean inArray) {
+    boolean plain = text.length <= BUFFER_BYTES - length;
+    for (int at = 0; at < text.length && plain; at++) {
+      plain = text[at] != '\\' && text[at] != '"' && (text[at] < 0 || text[at] >= ' ');
+    }
+    if (plain) {
+      System.arraycopy(text, 0, buffer, length, text.length);
+      length += text.length;
+      return;
+    }
+    for (byte next : text) {
+      escape(next, inArray);
     }
   }
 

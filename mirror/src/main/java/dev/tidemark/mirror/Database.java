@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 
 /** One connection to the target. Any call may throw {@link MirrorException}. */
@@ -40,7 +41,10 @@ final class Database implements AutoCloseable {
     T call() throws SQLException;
   }
 
+  private record OpenCopy(String table, CopyIn in) {}
+
   private final Connection connection;
+  private @Nullable OpenCopy openCopy;
 
   Database(Target target) {
     Properties properties = new Properties();
@@ -116,10 +120,34 @@ final class Database implements AutoCloseable {
   }
 
   CopyManager copying() {
+    endCopy();
     return unchecked(() -> connection.unwrap(PGConnection.class).getCopyAPI());
   }
 
+  /**
+   * A {@code COPY} that stays open until the next statement, so that the target stores rows while
+   * more are made ready. If it has refused one, that statement throws, and does not run.
+   *
+   * @param table SQL, which may have a list of columns
+   */
+  CopyIn copyInto(String table) {
+    if (openCopy == null || !openCopy.table.equals(table)) {
+      openCopy =
+          new OpenCopy(table, unchecked(() -> copying().copyIn("COPY " + table + " FROM STDIN")));
+    }
+    return openCopy.in;
+  }
+
+  private void endCopy() {
+    OpenCopy ending = openCopy;
+    openCopy = null;
+    if (ending != null) {
+      unchecked(ending.in::endCopy);
+    }
+  }
+
   void commit() {
+    endCopy();
     unchecked(() -> {
       connection.commit();
       return true;
@@ -144,6 +172,7 @@ final class Database implements AutoCloseable {
   }
 
   private PreparedStatement prepare(String sql, @Nullable Object... values) throws SQLException {
+    endCopy();
     PreparedStatement statement = connection.prepareStatement(sql);
     for (int index = 0; index < values.length; index++) {
       statement.setObject(index + 1, values[index]);

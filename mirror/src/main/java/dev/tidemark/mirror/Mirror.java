@@ -14,6 +14,7 @@ public final class Mirror {
   static final long LOCK = 0x746964656d697272L;
 
   private static final Duration REST = Duration.ofSeconds(1);
+  private static final Duration SILENCE = Duration.ofMinutes(1);
 
   /**
    * A mirror that is frozen or cut off loses its connection, and with it its turn. A lock that it
@@ -21,9 +22,10 @@ public final class Mirror {
    */
   private static final String LIMITS =
       """
-      SET idle_session_timeout = '60s'; SET idle_in_transaction_session_timeout = '60s';
+      SET idle_session_timeout = %1$d; SET idle_in_transaction_session_timeout = %1$d;
       SET lock_timeout = '3s'
-      """;
+      """
+          .formatted(SILENCE.toMillis());
 
   private final MirrorOptions options;
   private final Consumer<String> log;
@@ -103,8 +105,11 @@ public final class Mirror {
           applier.showLife();
           continue;
         }
-        // The source has no such schema until the first node has set it up.
-        refuseTheSource(database);
+        // The source has no such schema until the first node has set it up. Asking only at a
+        // transaction's ends lets one COPY take all its parcels.
+        if (changes == 0 || parcel.bookmark() != null) {
+          refuseTheSource(database);
+        }
         if (!applier.apply(parcel)) {
           return;
         }
@@ -124,7 +129,9 @@ public final class Mirror {
     // The statement of a mirror that was killed would otherwise run to its end. Not every system
     // has it.
     database.attempt(() -> database.run("SET client_connection_check_interval = '1s'"));
+    StalledCopy stalled = new StalledCopy(database, SILENCE);
     while (!database.holds("pg_try_advisory_lock(?)", LOCK)) {
+      stalled.endIfOverdue();
       database.commit();
       rest("Another mirror is writing to the target. This one takes over when that stops.");
     }

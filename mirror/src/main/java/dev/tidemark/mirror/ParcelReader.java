@@ -33,7 +33,7 @@ final class ParcelReader implements AutoCloseable {
 
   private final MirrorOptions options;
   private final Consumer<String> log;
-  private final BlockingQueue<Parcel> parcels = new ArrayBlockingQueue<>(4);
+  private final BlockingQueue<Parcel> parcels = new ArrayBlockingQueue<>(16);
   private final Thread thread;
   private volatile @Nullable Throwable failure;
   private volatile boolean closed;
@@ -71,7 +71,7 @@ final class ParcelReader implements AutoCloseable {
     Optional<Bookmark> bookmark = saved;
     while (!closed) {
       SubscriptionBuilder wanted =
-          Subscription.to(options.pipeline(), options.kafka()).tables(names);
+          Subscription.to(options.pipeline(), options.kafka()).tables(names).readAhead();
       bookmark.ifPresent(wanted::resumeFrom);
       try (Subscription subscription =
           (options.keepsDropped() ? wanted.history() : wanted).open()) {

@@ -59,13 +59,18 @@ final class FedMirror implements AutoCloseable {
     return new Schema("public." + table, "public", table, 0, all, key, lanes, identity);
   }
 
+  /** Another connection to the target. */
+  Database connect() {
+    return new Database(options.target());
+  }
+
   /** Loses all that has not been committed. */
   void restart() {
     if (database != null) {
       database.close();
     }
     changes.clear();
-    database = new Database(options.target());
+    database = connect();
     CopyWriter writer =
         new CopyWriter(
             database, (reference, out) -> out.write(blobs.get(reference).getBytes(UTF_8)));

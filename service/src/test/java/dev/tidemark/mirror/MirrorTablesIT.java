@@ -13,12 +13,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.client.Alteration;
 import dev.tidemark.client.Schema;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -369,6 +372,47 @@ class MirrorTablesIT {
       mirror.cut();
     }
     assertThat(mirror.status("two").error()).contains("lock timeout");
+  }
+
+  @Test
+  void aMirrorThatIsSilentInsideACopyLosesItsTurn() {
+    try (Database frozen = mirror.connect();
+        Database waiting = mirror.connect()) {
+      frozen.run("SELECT pg_advisory_lock(?)", Mirror.LOCK);
+      frozen.run("CREATE TABLE public.t (n integer)");
+      frozen.copyInto("public.t");
+      StalledCopy stalled = new StalledCopy(waiting, Duration.ZERO);
+      Programs.await(
+          "the other has its turn",
+          () -> {
+            stalled.endIfOverdue();
+            waiting.commit();
+            return waiting.holds("pg_try_advisory_lock(?)", Mirror.LOCK);
+          });
+    }
+  }
+
+  @Test
+  void aRowThatAnOpenCopyRefusesFailsTheAttemptThatWroteIt() {
+    try (Database database = mirror.connect()) {
+      database.run("CREATE TABLE public.t (n integer)");
+      CopyWriter writer = new CopyWriter(database, (_, _) -> {});
+      Consumer<String> write =
+          text ->
+              writer.into(
+                  "public.t",
+                  out -> {
+                    out.field(text);
+                    out.plain('\n');
+                  });
+
+      write.accept("1");
+      write.accept("2");
+      assertThat(database.attempt(() -> write.accept("no number"))).isPresent();
+      write.accept("3");
+      database.commit();
+    }
+    assertThat(mirror.rows("TABLE t")).containsExactly("(1)", "(2)", "(3)");
   }
 
   @Test
