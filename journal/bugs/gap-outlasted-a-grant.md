@@ -30,17 +30,41 @@ So each step of a closed gate has a memo (`ClosedTable`): the last definition th
 | Any other right | The memo's last word if the snapshot did not see it, and else the message. A description that finds a right present is no word, as it may be outdated too. |
 
 A memo is stored with its gate, so it outlasts a relay, and each relay reads the same. A gap in the log shuts every closed gate, which voids its memo and all earlier messages.
-An open gate has none, so a pipeline with all its rights stores nothing more. Nor does a `REVOKE` store a definition, as one command can close thousands of tables.
+An open gate has none, so a pipeline with all its rights stores nothing more. Nor does a `REVOKE` store a definition, as one command can close thousands of tables, unless [a `GRANT` is uncommitted](#a-grant-that-came-before-the-loss).
 
 **A leak that this showed.** A `REVOKE` describes its tables without a lock too. Before 18, a prepared one could commit after DDL that had moved an excluded column to a captured name. The gate then went back to the old columns, and let the excluded values out.
 Such a description now gives only its grants, by column id, to the gate as it stands.
-
-**What is left.** The message must have seen the gate close, as nothing is kept from before that. And it names only the tables that the schema had then. The simulator has no prepared transactions, so only the tests below run any of this.
 
 **Not built: to bring the message up to its commit by [the copies of messages](../message-copies.md).** At `PREPARE` the trigger would describe every table whose grants the transaction has touched, and name its schemas.
 At the commit the relay would fold the copies of all that the snapshot missed, as it does for a memo. Three things stand in the way, and each risks a leak where there is now a gap.
 - A migration can begin before the slot's `restart_lsn` and commit after the `PREPARE`, so copies would have to be kept by `catalog_xmin`.
 - A commit can be in the log before `restart_lsn` and still be unseen, so the relay must place every transaction that the snapshot missed.
 - The copies of a transaction that has turned read-only are gone once it is confirmed, which would leave a corner open.
+
+## A `GRANT` that came before the loss
+
+That left a gap if the table was still readable at the `PREPARE`, or was not yet in the schema. There were three causes.
+
+| cause | rule |
+|---|---|
+| The trigger logged only rights that the role lacked. | It logs each new entry of an access list that serves the role, as the older ones can go before the commit. A `GRANT` to another role still logs nothing. |
+| A memo knew nothing from before its gate closed, so an older message was ignored. | **Whatever closes a gate beside an uncommitted `GRANT` leaves the table's whole definition.** That covers all earlier DDL, so no history is needed. The closer sees the `GRANT` as a running `xmax` on the rows of the table, its columns or its schema. |
+| A `GRANT` on a schema named only the tables that it found there. | It takes turns with a transaction that puts a table there, as a schema's rename does. The later commit finds the table. If the other is prepared, the later fails and can be tried again. |
+
+The closer is a `REVOKE`, or the relay's own query after a membership has gone. That query notes its position and the roles that remain.
+An older message then counts only if it commits above that position, and only with the rights that it gave to one of those roles.
+
+A transaction's last message on a table is applied again at its end. Otherwise `GRANT SELECT (a, b); REVOKE SELECT (b)` would open the gate with its first message, and nothing would close it:
+its `REVOKE` still saw the right on the whole table.
+
+| option | verdict |
+|---|---|
+| The copies of messages, as above | Not needed, once the closer describes the table. |
+| Store the definition at every `REVOKE` | Simpler, but one command can close thousands of tables. |
+| Name the granted schemas in the message, and open their tables by their memos | Refuses no DDL. But a table that is made there, or comes from an excluded schema, is in no publication, so the log would lack its rows. |
+| Refuse a `REVOKE` beside a prepared `GRANT` | No trigger sees a membership go, and a `REVOKE` should not have to wait. |
+| Search `pg_attribute` at every `GRANT` | That catalog is many times as large as `pg_class`. Only a command that has replaced no row of `pg_class` needs the search. |
+
+The simulator has no prepared transactions, so only the tests below run any of this.
 
 **Tests.** `UnlockedArrivalsIT.aGrantThatComesBackEndsItsGap`, `RegrantsIT` and `LaterCommitsIT.theGapOfARevokeEndsAtTheGrant`.

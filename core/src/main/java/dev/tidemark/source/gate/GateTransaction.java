@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,16 @@ final class GateTransaction {
     Gate gate = touch(relation);
     if (gate != null && gate.guards()) {
       view.put(relation, gate.shutUntil(pos));
+    }
+  }
+
+  void lose(long relation, IntPredicate columns) {
+    Gate gate = touch(relation);
+    if (gate != null && !gate.shut()) {
+      view.put(
+          relation,
+          gate.withCells(cell ->
+              !cell.unlogged() && columns.test(cell.id()) ? cell.withUngranted(true) : cell));
     }
   }
 

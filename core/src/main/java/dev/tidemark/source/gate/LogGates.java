@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +93,8 @@ public final class LogGates {
       GateView view = gates.latest().view();
       shut(
           routed().keySet().stream().filter(relation -> mayBeListed(view.gate(relation))).toList(),
-          stretch.startPos());
+          stretch.startPos(),
+          Map.of());
     }
   }
 
@@ -134,8 +136,14 @@ public final class LogGates {
   /**
    * For rights that were lost at an unknown place below {@code untilPos}. It concerns the {@link
    * #followed} tables that are {@code gone}, and those with a captured column that has no grant.
+   *
+   * @param memos for some of them, what makes the {@link #memo} of the shut gate
    */
-  public void shutUnreadable(List<TableColumns> tables, List<Long> gone, long untilPos) {
+  public void shutUnreadable(
+      List<TableColumns> tables,
+      List<Long> gone,
+      long untilPos,
+      Map<Long, Function<Gate, String>> memos) {
     GateView view = gates.latest().view();
     List<Long> unreadable = new ArrayList<>(gone);
     for (TableColumns table : tables) {
@@ -146,10 +154,10 @@ public final class LogGates {
         unreadable.add(table.relation());
       }
     }
-    shut(unreadable, untilPos);
+    shut(unreadable, untilPos, memos);
   }
 
-  private void shut(List<Long> relations, long untilPos) {
+  private void shut(List<Long> relations, long untilPos, Map<Long, Function<Gate, String>> memos) {
     GateRules stored = gates.latest();
     GateView view = stored.view();
     List<GateHistory> revised = new ArrayList<>();
@@ -164,7 +172,9 @@ public final class LogGates {
         continue;
       }
       Gate shut = (latest == null ? Gate.blank(name) : latest).shutUntil(untilPos);
-      revised.add(history.next(boot, List.of(new Step(0, shut)), history.purgeBelow()));
+      Function<Gate, String> memo = memos.get(relation);
+      Step step = new Step(0, shut, false, false, memo == null ? null : memo.apply(shut));
+      revised.add(history.next(boot, List.of(step), history.purgeBelow()));
     }
     store(revised);
   }
@@ -188,6 +198,11 @@ public final class LogGates {
   public void begin(long place) {
     pos = place;
     pastPos = place - 1;
+  }
+
+  /** Whether the transaction that has begun commits above this position. */
+  public boolean commitsAfter(long place) {
+    return pos > place;
   }
 
   /** The transaction that has begun will not reach its commit, and may be read again. */
@@ -260,6 +275,22 @@ public final class LogGates {
   public TableColumns withGrantsOf(TableColumns described) {
     Gate gate = skims ? null : rules().view().gate(described.relation());
     return gate == null || gate.shut() ? described : described.grantsOn(gate);
+  }
+
+  /** Whether the table's gate has just this name and these columns. */
+  public boolean hasColumnsOf(TableColumns table) {
+    Gate gate = rules().view().gate(table.relation());
+    return gate != null
+        && gate.name().equals(table.name())
+        && gate.present().stream()
+            .map(cell -> Map.entry(cell.id(), cell.name()))
+            .toList()
+            .equals(table.columns().stream().map(one -> Map.entry(one.id(), one.name())).toList());
+  }
+
+  /** Tidemark may not read the columns with these ids, whatever this transaction has described. */
+  public void lose(long relation, IntPredicate columns) {
+    changes().lose(relation, columns);
   }
 
   /**

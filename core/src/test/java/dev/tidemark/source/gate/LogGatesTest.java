@@ -460,10 +460,12 @@ class LogGatesTest {
 
   @Test
   void aRightThatWentUnseenShutsOnlyTheGatesThatNeedIt() {
-    log.gates.shutUnreadable(List.of(table(7, "cards 1:id 2:note 3:pan!")), List.of(), 900);
+    log.gates.shutUnreadable(
+        List.of(table(7, "cards 1:id 2:note 3:pan!")), List.of(), 900, Map.of());
     assertThat(log.write(CARDS)).isEqualTo("id note");
 
-    log.gates.shutUnreadable(List.of(table(7, "cards 1:id 2:note! 3:pan!")), List.of(), 900);
+    log.gates.shutUnreadable(
+        List.of(table(7, "cards 1:id 2:note! 3:pan!")), List.of(), 900, Map.of());
     log.edit(CARDS);
     assertThat(log.write(CARDS)).as("an edit from before the loss").startsWith("refused");
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.model.row.Image;
@@ -197,6 +198,141 @@ class RegrantsIT {
     run("COMMIT PREPARED 'grant'", insert(1));
 
     assertThat(inserted()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT 1 | GRANT SELECT (n, note, secret) ON s.t TO @      | SELECT 1 | REVOKE SELECT ON s.t FROM @ | n note secret
+          SELECT 1 | GRANT SELECT (n, note, secret) ON s.t TO PUBLIC | ALTER TABLE s.t ADD m int; GRANT SELECT (m) ON s.t TO PUBLIC | REVOKE SELECT ON s.t FROM @ | n note secret m
+          REVOKE SELECT ON s.t FROM @; GRANT SELECT (n, note, secret) ON s.t TO @ | GRANT SELECT ON s.t TO PUBLIC | ALTER TABLE s.t RENAME note TO m | REVOKE SELECT (n) ON s.t FROM @ | n m secret
+          REVOKE SELECT ON s.t FROM @; GRANT SELECT (n, note, secret) ON s.t TO @ | GRANT SELECT ON s.t TO @ | SELECT 1 | REVOKE SELECT (note) ON s.t FROM @ | n note secret
+          GRANT SELECT ON s.t TO @_group; REVOKE SELECT ON s.t FROM @ | GRANT SELECT ON s.t TO @ | SELECT 1 | REVOKE @_group FROM @ | n note secret
+          GRANT SELECT ON s.t TO @_group; REVOKE SELECT ON s.t FROM @ | REVOKE SELECT ON s.t FROM @_group; GRANT SELECT ON s.t TO @_other | SELECT 1 | REVOKE @_group FROM @ | n note secret
+          GRANT USAGE ON SCHEMA s TO @_group; REVOKE USAGE ON SCHEMA s FROM @ | GRANT USAGE ON SCHEMA s TO @_other | ALTER TABLE s.t RENAME note TO m | REVOKE @_group FROM @ | n m secret
+          """)
+  void aPreparedGrantOnAReadableTableEndsTheGapOfARightThatGoesBeforeItsCommit(
+      String before, String grant, String ddl, String loss, String columns) {
+    run("CREATE ROLE @_group ROLE @", "CREATE ROLE @_other ROLE @", before);
+    assertThat(insertedDespiteRestarts()).isEmpty();
+    run("BEGIN", grant, "PREPARE TRANSACTION 'grant'");
+    overtake(ddl);
+    aside(insert(1));
+    assertThat(insertedDespiteRestarts()).containsExactly("1");
+    restartBeyondTheLatestCommit();
+    aside(loss);
+    aside(insert(2));
+    assertThat(insertedDespiteRestarts()).isEmpty();
+    restartBeyondTheLatestCommit();
+
+    run("COMMIT PREPARED 'grant'", insert(3));
+
+    assertThat(inserted()).containsExactly("3");
+    assertThat(log.arrivals().getLast().refusal()).isNull();
+    assertThat(log.arrivals().getLast().shape().columns())
+        .extracting(Column::name)
+        .containsExactly(columns.split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT 1 | GRANT SELECT (n, note) ON s.t TO @ | REVOKE SELECT ON s.t FROM @
+          SELECT 1 | GRANT SELECT (n, note, secret) ON s.t TO @ | REVOKE USAGE ON SCHEMA s FROM @
+          SELECT 1 | GRANT SELECT (n, note, secret) ON s.t TO @; REVOKE SELECT (secret) ON s.t FROM @ | REVOKE SELECT ON s.t FROM @
+          GRANT SELECT ON s.t TO @_group; REVOKE SELECT ON s.t FROM @ | GRANT SELECT ON s.t TO @; REVOKE SELECT ON s.t FROM @ | REVOKE @_group FROM @
+          REVOKE SELECT ON s.t FROM @; GRANT SELECT (n, note, secret) ON s.t TO @ | GRANT SELECT (n) ON s.t TO PUBLIC; REVOKE UPDATE (n) ON s.t FROM PUBLIC | REVOKE SELECT (note) ON s.t FROM @
+          GRANT SELECT ON s.t TO @_group; REVOKE SELECT ON s.t FROM @ | GRANT SELECT (n, note, secret) ON s.t TO @_group | REVOKE @_group FROM @
+          GRANT SELECT ON s.t TO @_group; REVOKE SELECT ON s.t FROM @ | GRANT USAGE ON SCHEMA s TO PUBLIC | REVOKE @_group FROM @
+          GRANT USAGE ON SCHEMA s TO @_group; REVOKE USAGE ON SCHEMA s FROM @ | GRANT SELECT ON s.t TO PUBLIC | REVOKE @_group FROM @
+          """)
+  void aPreparedGrantOnAReadableTableLetsNothingOutIfItDoesNotReplaceTheRightThatGoes(
+      String before, String grant, String loss) {
+    run("CREATE ROLE @_group ROLE @", before);
+    assertThat(insertedDespiteRestarts()).isEmpty();
+    run("BEGIN", grant, insert(1), "PREPARE TRANSACTION 'grant'");
+    aside(loss);
+    assertThat(insertedDespiteRestarts()).isEmpty();
+
+    run("COMMIT PREPARED 'grant'", insert(2));
+
+    assertThat(insertedDespiteRestarts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"REVOKE SELECT ON s.t FROM @_group", "REVOKE @_group FROM @"})
+  void aPreparedGrantOnAReadableTableKeepsOutAnExcludedColumnThatWasRenamedBeforeTheLoss(
+      String loss) {
+    log.close();
+    database.exclude("s.t", Set.of("secret"));
+    openLog();
+    database.route(session);
+    run("CREATE ROLE @_group ROLE @", "GRANT SELECT ON s.t TO @_group");
+    run("REVOKE SELECT ON s.t FROM @");
+    assertThat(insertedDespiteRestarts()).isEmpty();
+    run("BEGIN", "GRANT SELECT (n) ON s.t TO @", "PREPARE TRANSACTION 'grant'");
+    overtake(
+        "ALTER TABLE s.t DROP note; ALTER TABLE s.t RENAME secret TO note; ALTER TABLE s.t ADD secret text");
+    restartBeyondTheLatestCommit();
+    aside(loss);
+    assertThat(insertedDespiteRestarts()).isEmpty();
+
+    run("COMMIT PREPARED 'grant'", "INSERT INTO s.t VALUES (1, 'private', 'private')");
+
+    assertThat(log.events(session))
+        .filteredOn(LogRecorder.Changed.class::isInstance)
+        .extracting(event -> ((LogRecorder.Changed) event).after())
+        .containsExactly(Image.of(List.of("1")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE s.t SET SCHEMA closed                              | true
+          ALTER TABLE s.t SET SCHEMA closed                              | false
+          CREATE TABLE closed.t (n int); GRANT SELECT ON closed.t TO @ | true
+          CREATE TABLE closed.t (n int); GRANT SELECT ON closed.t TO @ | false
+          """)
+  void aTableEntersASchemaOnlyAfterAPreparedGrantOnItAndTheReverse(
+      String entry, boolean grantFirst) {
+    String grant = "GRANT USAGE ON SCHEMA closed TO @";
+    String second = grantFirst ? entry : grant;
+    run("CREATE SCHEMA closed", "BEGIN", grantFirst ? grant : entry, "PREPARE TRANSACTION 'grant'");
+
+    assertThatThrownBy(() -> run(second)).hasMessageContainingAll("yet to commit", "Try again");
+    run("COMMIT PREPARED 'grant'", second, "INSERT INTO closed.t VALUES (1)");
+
+    assertThat(inserted()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE s.t SET SCHEMA closed                              | true
+          ALTER TABLE s.t SET SCHEMA closed                              | false
+          CREATE TABLE closed.t (n int); GRANT SELECT ON closed.t TO @ | true
+          CREATE TABLE closed.t (n int); GRANT SELECT ON closed.t TO @ | false
+          """)
+  void aTableThatEntersASchemaBesideAnOpenGrantOnItHasEventsOnceBothHaveCommitted(
+      String entry, boolean grantFirst) {
+    String grant = "GRANT USAGE ON SCHEMA closed TO @";
+    run(
+        "CREATE SCHEMA closed",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        grantFirst ? grant : entry);
+    aside(grantFirst ? entry : grant);
+
+    run("COMMIT", "INSERT INTO closed.t VALUES (1)");
+
+    assertThat(inserted()).containsExactly("1");
   }
 
   @Test

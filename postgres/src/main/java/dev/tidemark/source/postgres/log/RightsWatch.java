@@ -1,16 +1,24 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.model.table.Gate;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.gate.LogGates;
-import dev.tidemark.source.gate.TableColumns;
+import dev.tidemark.source.postgres.catalog.Attribute;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.IllegibleNames;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a commit out of the journal until the role is known to have had its rights after it. The
@@ -25,6 +33,14 @@ final class RightsWatch implements AutoCloseable {
   private static final Duration LEAST_INTERVAL = Duration.ofMillis(5);
 
   private record Rights(long pos, long hash) {}
+
+  /**
+   * A table that the role may not read whole.
+   *
+   * @param lacking the missing rights in JSON, numbered as in {@link ClosedTable}; null unless
+   *     another transaction is changing its grants
+   */
+  private record Found(Definition table, @Nullable String lacking) {}
 
   private final Database database;
   private final Names names;
@@ -117,18 +133,23 @@ final class RightsWatch implements AutoCloseable {
   private void shutUnreadable(boolean droppedToo, long untilPos) {
     Object followed = gates.followed().stream().mapToLong(Long::longValue).toArray();
     List<Long> unknown = new ArrayList<>();
-    List<TableColumns> partial =
+    List<Found> partial =
         IllegibleNames.among(
             List.copyOf(gates.followed()),
             some ->
                 database.query(
                     names.sql(
                         """
-                        SELECT definition FROM pg_class c, @name@.describe(c.oid) definition
+                        SELECT definition, CASE WHEN @name@.contested(ARRAY[c.oid]) <> '{}' THEN to_json(ARRAY(
+                          SELECT 0 WHERE NOT has_schema_privilege(relnamespace, 'USAGE')
+                          UNION ALL
+                          SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
+                            AND NOT has_column_privilege(attrelid, attnum, 'SELECT'))) END
+                        FROM pg_class c, @name@.describe(c.oid) definition
                         WHERE c.oid = ANY (?::bigint[]::oid[]) AND definition IS NOT NULL AND NOT (
                           has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))
                         """),
-                    row -> Definition.parse(row.getString(1)).columnsAsIfPublished(),
+                    row -> new Found(Definition.parse(row.getString(1)), row.getString(2)),
                     (Object) some),
             unknown::add);
     if (droppedToo) {
@@ -138,6 +159,41 @@ final class RightsWatch implements AutoCloseable {
               row -> row.getLong(1),
               followed));
     }
-    gates.shutUnreadable(partial, unknown, untilPos);
+    gates.shutUnreadable(
+        partial.stream().map(one -> one.table.columnsAsIfPublished()).toList(),
+        unknown,
+        untilPos,
+        memos(partial));
+  }
+
+  /** For the tables that an uncommitted {@code GRANT} may open again. See {@link Regrants}. */
+  private Map<Long, Function<Gate, String>> memos(List<Found> tables) {
+    Map<Long, Function<Gate, String>> memos = new HashMap<>();
+    if (tables.stream().allMatch(one -> one.lacking == null)) {
+      return memos;
+    }
+    Set<Long> roles =
+        new TreeSet<>(
+            database.query(
+                "SELECT 0 UNION SELECT oid::bigint FROM pg_roles WHERE pg_has_role(oid, 'USAGE')",
+                row -> row.getLong(1)));
+    var look =
+        new ClosedTable.Look(database.number(names.sql("SELECT pos FROM @name@.rights()")), roles);
+    for (Found one : tables) {
+      if (one.lacking != null) {
+        Set<Integer> lacking = Set.of(Definition.JSON.readValue(one.lacking, Integer[].class));
+        memos.put(
+            one.table.relation(),
+            gate -> ClosedTable.found(one.table, denied(one.table, gate), lacking, look).text());
+      }
+    }
+    return memos;
+  }
+
+  private static Set<String> denied(Definition table, Gate gate) {
+    return table.attributes().stream()
+        .filter(one -> gate.denies(one.number(), one.name()))
+        .map(Attribute::name)
+        .collect(Collectors.toSet());
   }
 }

@@ -161,7 +161,9 @@ final class TransactionBuffer implements AutoCloseable {
     Token snapshot = message.token();
     for (DdlChange arrival : message.arrivals()) {
       regranted.add(
-          regrants.atCommit(arrival, message, snapshot, txid).flatMap(now -> reopen(now, pos)));
+          regrants
+              .atCommit(arrival, message, pos, snapshot, txid)
+              .flatMap(now -> reopen(now.arrival(), now.pos())));
       add(REGRANT, 0, 0, null, null);
     }
   }
@@ -237,6 +239,7 @@ final class TransactionBuffer implements AutoCloseable {
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
   boolean deliver(LogListener listener, long pos, long txid, long commitMicros) {
     withheld.forEach(partition -> regrants.withdrawn(partition, txid));
+    regrants.commit(txid);
     ungranted =
         shutOut.isEmpty() && arrived.isEmpty() && withheld.isEmpty()
             ? gates.commit()
@@ -253,7 +256,6 @@ final class TransactionBuffer implements AutoCloseable {
         addRefusal(relation.intValue(), why.name(), why.reason());
       }
     });
-    regrants.committed();
     edits.clear();
     dropped.clear();
     begun = false;

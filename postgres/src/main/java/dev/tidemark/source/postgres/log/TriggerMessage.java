@@ -6,6 +6,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.postgres.catalog.Definition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytes by relation, for tables that arrive with rows
  * @param memberships a hash of those that gave Tidemark's role its rights; null before 0.8.0
  * @param unselectable the columns that have no grant, whatever their schema has; null before 0.8.0
+ * @param contested in a message on grants, the tables whose grants another transaction is changing
  */
 record TriggerMessage(
     long relation,
@@ -31,10 +33,15 @@ record TriggerMessage(
     @Nullable Map<Long, Attachment> attachments,
     @Nullable Map<Long, Long> bytes,
     @Nullable Integer memberships,
-    @Nullable List<Integer> unselectable) {
+    @Nullable List<Integer> unselectable,
+    @Nullable Set<Long> contested) {
 
   static TriggerMessage parse(Slice json) {
     return Payloads.parse(json, TriggerMessage.class);
+  }
+
+  boolean isContested(long table) {
+    return contested != null && contested.contains(table);
   }
 
   List<DdlChange> alterations() {

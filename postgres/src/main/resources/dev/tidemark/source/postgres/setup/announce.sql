@@ -73,6 +73,18 @@ BEGIN
     (SELECT rolsuper FROM pg_roles WHERE oid = reader))) WHERE reader IS NOT NULL;
 END $$;
 
+-- Those of these tables whose grants another transaction, which is open or prepared, may be changing.
+CREATE OR REPLACE FUNCTION @name@.contested(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (relations) AND EXISTS (
+      SELECT FROM (SELECT c.xmax UNION ALL SELECT n.xmax UNION ALL SELECT xmax FROM pg_attribute WHERE attrelid = c.oid)
+        versions (replacer)
+      WHERE CASE WHEN replacer <> '0' THEN @name@.running(replacer) END));
+END $$;
+
 -- What is logged about a group of alike tables. Null if there is no secret, as then no relay will
 -- read this part of the log.
 CREATE OR REPLACE FUNCTION @name@.announcement(relations oid[], cause text, older int) RETURNS json
@@ -90,6 +102,7 @@ BEGIN
       SELECT attnum FROM pg_attribute WHERE attrelid = relations[1] AND attnum > 0 AND NOT attisdropped
         AND NOT has_column_privilege((SELECT @name@.capture_role()), attrelid, attnum, 'SELECT')),
     'relations', relations::bigint[],
+    'contested', CASE WHEN cause = 'GRANTS' THEN @name@.contested(relations)::bigint[] END,
     'attachments', CASE WHEN cause <> 'UNKNOWN' AND cardinality(relations) > 1 THEN @name@.attachments(relations) END,
     'bytes', (SELECT json_object_agg(oid, greatest(100 * pg_stat_get_live_tuples(oid), 8192 * (relpages::bigint
                 + coalesce((SELECT t.relpages FROM pg_class t WHERE t.oid = c.reltoastrelid), 0))))

@@ -21,11 +21,16 @@ BEGIN
   CASE task
   WHEN 'announce', 'watch' THEN
     PERFORM @name@.follow('commit', array_to_string(ids, ', ')) WHERE writable OR task = 'announce';
-  WHEN 'announce regrants' THEN
+  WHEN 'announce regrants', 'announce latecomers' THEN
     BEGIN
-      PERFORM @name@.latest('@name@.announce_regrants(%L)', ids::text);
+      IF task = 'announce regrants' THEN
+        PERFORM @name@.latest('@name@.announce_regrants(%L)', ids::text);
+      ELSE
+        PERFORM @name@.take_turn(id, true) FROM unnest(ids) id;
+        PERFORM @name@.latest('@name@.follow_latecomers(%L, %L)', ids::text, some_ids::text);
+      END IF;
     EXCEPTION WHEN lock_not_available OR read_only_sql_transaction THEN
-      -- It only repeats what the GRANT has logged, and must not fail the commit.
+      -- It only brings what the GRANT has logged up to date, and must not fail the commit.
       NULL;
     END;
   WHEN 'retry' THEN

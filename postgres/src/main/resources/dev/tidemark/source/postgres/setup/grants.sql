@@ -30,6 +30,6 @@ GRANT EXECUTE ON FUNCTION @name@.version, @name@.guard, @name@.has_secret, @name
   @name@.precedes_slot, @name@.singles, @name@.groups_of_singles, @name@.empty_singles, @name@.tables_to_refit, @name@.refit_single, @name@.drop_single,
   @name@.clearance, @name@.confirm_clearance, @name@.keep_code_out, @name@.plan_key, @name@.event_triggers,
   @name@.record_inspector, @name@.changed_blocks, @name@.tells_pages,
-  @name@.lock_tables, @name@.log_edits, @name@.created_here, @name@.guarded_parts,
+  @name@.lock_tables, @name@.contested, @name@.log_edits, @name@.created_here, @name@.guarded_parts,
   @name@.may_have_lost_right, @name@.decoded_until, @name@.message_copies, @name@.trim_copies,
   @name@.roles_of, @name@.has_kept_rights, @name@.protect_writes, @name@.select_tables, @name@.spares_readable TO @role@;

@@ -1,4 +1,4 @@
--- Renaming or closing a schema locks none of its tables. So one transaction can do that while another
+-- Renaming, opening or closing a schema locks none of its tables. So one transaction can do that while another
 -- puts a table there, and neither sees the other. Both look again at their commits, and the later finds it.
 
 -- Has the commit look at the schema. "seen" is the name under which this transaction has announced its
@@ -9,6 +9,8 @@ DECLARE
 BEGIN
   IF seen IS NULL OR concat(current_setting(setting, true)) = '' THEN
     PERFORM set_config(setting, coalesce('as ' || seen, 'renamed'), true);
+    PERFORM @name@.note('unusable', ARRAY[namespace])
+    WHERE NOT has_schema_privilege(@name@.capture_role(), namespace, 'USAGE');
     PERFORM @name@.at_commit('watch', ARRAY['pg_class'::regclass::oid, namespace]);
   END IF;
 END $$;
@@ -62,7 +64,7 @@ EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   IF @name@.latest('@name@.turn_is_rightful(%s, %s, %L)', namespace::text, key::text, changer::text)::boolean THEN
     RAISE object_in_use USING HINT = 'Try again once that has ended.', MESSAGE = format(
       'Tidemark cannot follow this command while a transaction that has %s the schema %s has yet to commit',
-      CASE WHEN changer THEN 'put a table into' ELSE 'renamed or closed' END, namespace::regnamespace);
+      CASE WHEN changer THEN 'put a table into' ELSE 'renamed, granted or closed' END, namespace::regnamespace);
   END IF;
 END $$;
 
@@ -98,6 +100,12 @@ BEGIN
   IF NOT has_schema_privilege(@name@.capture_role(), namespace, 'USAGE') THEN
     published := @name@.followed(@name@.tables_in('pg_namespace', ARRAY[namespace]));
     PERFORM @name@.note_grants(published) WHERE published <> '{}';
+  ELSIF namespace = ANY (@name@.notes('unusable')) AND NOT (SELECT @name@.mine(xmin) FROM pg_namespace WHERE oid = namespace) THEN
+    -- Another transaction has opened it since this one put its tables there.
+    late := @name@.own_tables(namespace);
+    published := @name@.followed(late);
+    PERFORM @name@.note_grants(published) WHERE published <> '{}';
+    PERFORM @name@.adopt_readable(late);
   END IF;
 END $$;
 
