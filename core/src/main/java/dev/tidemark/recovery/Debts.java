@@ -7,6 +7,7 @@ import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * retires one that is gone.
  *
  * @param present the tables that will start again
+ * @param lanes the last reported of all shards, also of those that go on
  */
 record Debts(
     Config config,
@@ -37,14 +39,15 @@ record Debts(
     Set<TableName> present,
     Map<TableName, Shape> shapes,
     Prospect.Sinks sinks,
-    LeftRowRules leftRows) {
+    LeftRowRules leftRows,
+    Map<Placement.Id, List<LaneProgress>> lanes) {
   /** {@code endings} are the last reports of all lanes that have ended, the latest last. */
   List<Debt> of(ShardProgress report, List<ShardProgress> endings) {
     Map<Placement.Slot, LaneProgress> ended = new TreeMap<>();
     endings.forEach(last -> last.lanes().forEach(lane -> ended.put(lane.slot(), lane)));
     Map<Placement.Slot, Optional<Debt>> debts = new TreeMap<>();
     for (LaneProgress lane : report.lanes()) {
-      debts.put(lane.slot(), of(lane.placement(), lane.lane(), lane, report.epoch()));
+      debts.put(lane.slot(), of(lane.placement(), lane.lane(), lane, report));
     }
     records.values().stream()
         .filter(record -> !record.isBuried())
@@ -52,7 +55,7 @@ record Debts(
           for (Placement table : record.placements()) {
             for (int lane : table.lanesIn(report.shard())) {
               if (!isSettled(record, ended.get(table.slot(lane)), report.epoch())) {
-                debts.computeIfAbsent(table.slot(lane), _ -> of(table, lane, null, report.epoch()));
+                debts.computeIfAbsent(table.slot(lane), _ -> of(table, lane, null, report));
               }
             }
           }
@@ -77,7 +80,9 @@ record Debts(
     return epoch == 0 && record.admission() != null;
   }
 
-  private Optional<Debt> of(Placement table, int lane, @Nullable LaneProgress last, int epoch) {
+  private Optional<Debt> of(
+      Placement table, int lane, @Nullable LaneProgress last, ShardProgress report) {
+    int epoch = report.epoch();
     TableName name = table.table();
     TableRecord record = records.getOrDefault(name, TableRecord.of(table, false));
     boolean retired = last != null && last.state() == TableState.RETIRED;
@@ -134,7 +139,7 @@ record Debts(
     boolean doubted =
         last == null
             ? mayHaveUnreportedRows(record, epoch)
-            : last.doubted() || (shape.key().isEmpty() && last.asksFor(Ask.EMPTIED));
+            : last.doubted() || (shape.key().isEmpty() && mayHaveBeenEmptied(last, report.pos()));
     if (isGone
         && config.namesOnDrop(name)
         && !config.ignoresDrops(name, record.parents(), List.of())) {
@@ -152,6 +157,26 @@ record Debts(
                 : owed.orPartial(doubted || sinks != Prospect.Sinks.IN_STEP),
             leftRows.ownerOf(name, last),
             settings.ignoresDrops() && isDeleting));
+  }
+
+  /** A sink is emptied for a whole table, whichever lane has asked for that. */
+  private boolean mayHaveBeenEmptied(LaneProgress last, long pos) {
+    List<LaneProgress> all = lanes.getOrDefault(last.placement().id(), List.of());
+    return last.asksFor(Ask.EMPTIED)
+        || all.stream().anyMatch(other -> other.asksFor(Ask.EMPTIED))
+        || (!last.digest().holdsNoRows()
+            && all.stream().anyMatch(other -> mayHaveAsked(other, last.seq(), pos)));
+  }
+
+  /**
+   * A lane's error no longer says so once it has a debt, or has obeyed the operator's mark. That
+   * lies beyond the position of a lane that has yet to obey it, and jumps above its seq.
+   */
+  private static boolean mayHaveAsked(LaneProgress lane, long seq, long pos) {
+    return (lane.doubted() && lane.seq() > 0)
+        || (lane.recopy() == Recopy.REQUEST
+            && lane.generation() > pos
+            && (lane.deliveredSeq() != null || lane.freshSeq() > seq + 1));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.tidemark.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -15,6 +16,7 @@ import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -121,9 +123,21 @@ public final class NewEpoch {
     if (whole && reports.stream().anyMatch(report -> report.epoch() == 0)) {
       exhumeUnended(turn, included.keySet());
     }
+    Map<Placement.Id, List<LaneProgress>> allLanes =
+        Stream.concat(
+                reports.stream(),
+                survey.reports().stream().filter(report -> !shards.contains(report.shard())))
+            .flatMap(report -> report.lanes().stream())
+            .collect(groupingBy(lane -> lane.placement().id()));
     Debts debts =
         new Debts(
-            survey.config(), catalog.tables(), included.keySet(), shapes, shown.sinks(), leftRows);
+            survey.config(),
+            catalog.tables(),
+            included.keySet(),
+            shapes,
+            shown.sinks(),
+            leftRows,
+            allLanes);
     List<ShardProgress> forgotten = catalog.endings();
     List<Debt> owed =
         reports.stream().flatMap(report -> debts.of(report, forgotten).stream()).toList();

@@ -47,6 +47,7 @@ class DebtsTest {
   private TableRecord record = TableRecord.of(TABLE.placement(), false).withRelation(ID);
   private Sinks sinks = Sinks.IN_STEP;
   private boolean hasItsSource = true;
+  private List<LaneProgress> otherLanes = List.of();
   @TempDir private Path spills;
 
   @Test
@@ -197,6 +198,30 @@ class DebtsTest {
   }
 
   @Test
+  void aKeylessLaneIsDoubtedFromWhenAnotherOfItsTableAsksForEmptySinksUntilItHasPassedTheMark() {
+    Capture wide = Samples.capture(Samples.placement("p", "t", 1, 0), Format.DEBEZIUM);
+    LaneProgress own = Samples.live(wide, 5);
+    ScriptedMerger other = new ScriptedMerger(spills, MergerState.EMPTY);
+    other.mark(other.startOf(wide));
+    otherLanes = List.of(other.lane());
+    assertThat(debts("", own)).singleElement().matches(debt -> !debt.isDoubted());
+
+    otherLanes = List.of(other.lane().cutOff(100, TableState.FAILED, "use --emptied", false));
+    assertThat(debts("", own)).singleElement().matches(Debt::isDoubted);
+
+    other.mark(Bases.freshCopy(wide.placement(), 0, List.of(), 9000, true));
+    otherLanes = List.of(other.lane());
+    assertThat(debts("", own)).singleElement().matches(Debt::isDoubted);
+
+    other.mark(other.startOf(wide));
+    otherLanes = List.of(other.lane());
+    assertThat(debts("", own)).singleElement().matches(Debt::isDoubted);
+
+    ShardProgress later = ShardProgress.ending(0, 1, other.lane().generation(), 0, own);
+    assertThat(debts("").of(later, List.of())).singleElement().matches(debt -> !debt.isDoubted());
+  }
+
+  @Test
   void aClosedNameOwesNothingThoughItsLaneHasNeverBeenReported() {
     listed.put(ID + 1, TABLE.name());
     record = record.buried(IGNORING.raise(Tombstone.of(TABLE.placement(), List.of())));
@@ -292,6 +317,7 @@ class DebtsTest {
         present,
         Map.of(),
         sinks,
-        new LeftRowRules(config, listed, hasItsSource));
+        new LeftRowRules(config, listed, hasItsSource),
+        Map.of(TABLE.placement().id(), otherLanes));
   }
 }
