@@ -50,7 +50,7 @@ public final class Simulation {
     hangsReads = seed % 11 < 3;
     database = new Database(world);
     database.pages.areTold = world.chance(0.4);
-    database.pages.lookUpsFail = seed % 13 == 4;
+    database.pages.lookUpsFail = seed % 13 == 5;
     database.hasSecrets = setup.config().excludesColumns();
     database.migrates = seed % 2 == 0;
     database.emitsInParts = !setup.canTruncate() && seed % 5 < 2;
