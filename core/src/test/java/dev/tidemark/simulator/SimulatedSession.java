@@ -189,7 +189,10 @@ final class SimulatedSession implements Session, Protection {
         && database.find(high.placement().table()).filter(table -> !table.keyed).isPresent()
         && database.world.chance(0.6)) {
       // No row here has so many copies that a reader would ask for a part.
-      log(List.of(high.part(1 + database.world.random.nextInt(2)).encode()));
+      int copies = 1 + database.world.random.nextInt(2);
+      long fromHash = high.chunk().fromHash();
+      long toHash = fromHash + (high.chunk().toHash() - fromHash) / copies;
+      log(List.of(high.part(fromHash, toHash, copies).encode()));
       database.world.sleep(database.world.random.nextInt(200));
     }
     return log(marks);

@@ -28,10 +28,10 @@ final class ChunkStager {
    */
   private static final int MARKS_AHEAD = 2;
 
-  /** A row whose records fill more chunks than this is emitted in parts of that size. */
-  private static final int CHUNKS_PER_PART = 8;
-
-  /** A merger saves such a row's image, so it must be small. docs/guarantees.md has this number. */
+  /**
+   * A merger saves the image of a row that comes in parts, so it must be small. docs/guarantees.md
+   * has this number.
+   */
   private static final int LEAST_PART_COPIES = 100;
 
   private final JobContext context;
@@ -43,6 +43,7 @@ final class ChunkStager {
   private final Deque<Long> unmerged = new ArrayDeque<>();
   private long markedMillis;
   private boolean hasRow;
+  private long partHash;
   private long partCopies;
   private long partsLeft;
   private Mark.@Nullable High staged;
@@ -71,7 +72,7 @@ final class ChunkStager {
       staged = stageNext();
     } else if (partsLeft > 0) {
       partsLeft--;
-      mark(staged.part(partCopies), nowMillis);
+      mark(staged.part(partHash, partHash + 1, partCopies), nowMillis);
     } else if (left.isEmpty()) {
       return context.finish(staged);
     } else {
@@ -105,7 +106,8 @@ final class ChunkStager {
     if (toHash < wanted.toHash()) {
       left.addFirst(new Chunk(wanted.range(), toHash, wanted.toHash()));
     }
-    partCopies = CHUNKS_PER_PART * context.limits().chunkBytes() / lanes.heaviest().recordBytes();
+    partHash = lanes.heaviest().hash();
+    partCopies = context.limits().partBytes() / lanes.heaviest().recordBytes();
     partsLeft = partCopies < LEAST_PART_COPIES ? 0 : (lanes.heaviest().records() - 1) / partCopies;
     return new Mark.High(
         placement,

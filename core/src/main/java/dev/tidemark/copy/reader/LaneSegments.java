@@ -12,7 +12,7 @@ import java.util.List;
 /** Deals a chunk's rows out to its lanes. */
 final class LaneSegments {
   /** A row that takes this many records, as its format has no counts. */
-  record RepeatedRow(long recordBytes, long records) {
+  record RepeatedRow(long hash, long recordBytes, long records) {
     long bytes() {
       return recordBytes * records;
     }
@@ -23,7 +23,7 @@ final class LaneSegments {
   private final boolean counts;
   private final RowHasher hasher;
   private long bytes;
-  private RepeatedRow heaviest = new RepeatedRow(1, 0);
+  private RepeatedRow heaviest = new RepeatedRow(0, 1, 0);
 
   LaneSegments(Capture capture, int laneCount) {
     counts = capture.settings().format().hasCounts();
@@ -51,7 +51,7 @@ final class LaneSegments {
     long records = counts ? 1 : Math.max(1, Math.abs(PairedCount.net(row.count())));
     bytes += (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * records;
     if (records > 1 && (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * records > heaviest.bytes()) {
-      heaviest = new RepeatedRow(image.length() + ReadJob.ROW_OVERHEAD_BYTES, records);
+      heaviest = new RepeatedRow(row.hash(), image.length() + ReadJob.ROW_OVERHEAD_BYTES, records);
     }
   }
 

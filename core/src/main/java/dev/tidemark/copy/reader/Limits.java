@@ -11,9 +11,17 @@ import java.nio.file.Path;
  * @param chunkBytes the size to aim for
  * @param largestChunkBytes the most that Kafka lets a chunk aim for
  * @param budgetBytes the heap that may hold rows
+ * @param partBytes a row whose records fill more than this is emitted in parts of that size. P1
+ *     promises it, so it does not shrink with the chunks.
  */
 public record Limits(
-    long chunkBytes, long largestChunkBytes, long budgetBytes, Path spillDirectory) {
+    long chunkBytes,
+    long largestChunkBytes,
+    long budgetBytes,
+    Path spillDirectory,
+    long partBytes) {
+  private static final int CHUNKS_PER_PART = 8;
+
   /** Below this, the marks around a chunk cost more than its rows. */
   private static final long SMALL_CHUNK_BYTES = 256 << 10;
 
@@ -25,6 +33,10 @@ public record Limits(
 
   public Limits {
     chunkBytes = Math.min(chunkBytes, largestChunkBytes);
+  }
+
+  public Limits(long chunkBytes, long largestChunkBytes, long budgetBytes, Path spillDirectory) {
+    this(chunkBytes, largestChunkBytes, budgetBytes, spillDirectory, CHUNKS_PER_PART * chunkBytes);
   }
 
   public Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
@@ -39,7 +51,8 @@ public record Limits(
     long share =
         Math.max(
             budgetBytes / Math.max(1, readerCount), 4 * Math.min(chunkBytes, SMALL_CHUNK_BYTES));
-    return new Limits(Math.min(chunkBytes, share / 4), largestChunkBytes, share, spillDirectory);
+    return new Limits(
+        Math.min(chunkBytes, share / 4), largestChunkBytes, share, spillDirectory, partBytes);
   }
 
   /**
@@ -49,7 +62,7 @@ public record Limits(
   Limits dividedAmong(int shards, long leftBytes) {
     long most = Math.min(leftBytes / CHUNKS_LEFT, budgetBytes / ROOMY_CHUNKS);
     long bytes = Math.clamp(most, chunkBytes, chunkBytes * Math.min(shards, Task.MOST_WIDENING));
-    return new Limits(bytes, largestChunkBytes, budgetBytes, spillDirectory);
+    return new Limits(bytes, largestChunkBytes, budgetBytes, spillDirectory, partBytes);
   }
 
   /** Whether the next read may fill its multiset while these rows are still being staged. */

@@ -341,8 +341,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
   /** Gives the chunk's rows as they are at the high mark, and covers it unless that is a part. */
   void reconcile(Mark.High high, List<Segment> staged, Consumer<Segment> output) {
     boolean isPart = high.partCopies() > 0;
-    Consumer<Segment> sink =
-        isPart ? partlyEmitted.emitting(high.partCopies(), hasher, output) : output;
+    Consumer<Segment> sink = isPart ? partlyEmitted.emitting(high, hasher, output) : output;
     Predicate<Slice> inRange = axis.within(high.chunk().range());
     Predicate<Slice> inChunk =
         image -> high.chunk().hasHash(hasher.hash(image)) && inRange.test(image);

@@ -1,6 +1,7 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import java.util.Base64;
@@ -46,12 +47,13 @@ final class PartlyEmittedRows {
     });
   }
 
-  /** Passes on this many copies of each row of which more are due, and none of any other. */
-  Consumer<Segment> emitting(long copies, RowHasher hasher, Consumer<Segment> sink) {
+  /** Passes on a part of each row of the mark's chunk of which more is due, and nothing else. */
+  Consumer<Segment> emitting(Mark.High high, RowHasher hasher, Consumer<Segment> sink) {
+    long copies = high.partCopies();
     Segment.Builder part = new Segment.Builder(sink);
     return due ->
         due.forEach((image, count) -> {
-          if (Math.abs(count) > copies) {
+          if (Math.abs(count) > copies && high.chunk().hasHash(hasher.hash(image))) {
             add(Slice.of(image.toArray()), Long.signum(count) * copies);
             part.add(hasher.hash(image), image, Long.signum(count) * copies);
             part.flush();

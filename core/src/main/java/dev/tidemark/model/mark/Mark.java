@@ -443,7 +443,7 @@ public sealed interface Mark {
    * @param repair whether the rows emitted before this generation have been subtracted
    * @param closes whether this is the read's last chunk
    * @param partCopies zero, or the size of a part: the mark then covers nothing, and asks only for
-   *     this many copies of each row that has more
+   *     this many copies of each row of its {@code chunk} that has more. Others may be staged too.
    */
   record High(
       Placement placement,
@@ -468,9 +468,10 @@ public sealed interface Mark {
       this(placement, generation, read, token, chunk, staged, repair, closes, 0);
     }
 
-    /** Any number of these may come before this mark. */
-    public High part(long copies) {
-      return new High(placement, generation, read, token, chunk, staged, repair, false, copies);
+    /** Any number of these may come before this mark, each for some of its chunk's hashes. */
+    public High part(long fromHash, long toHash, long copies) {
+      Chunk some = new Chunk(chunk.range(), fromHash, toHash);
+      return new High(placement, generation, read, token, some, staged, repair, false, copies);
     }
 
     /** What each of this shard's lanes gets, in order. */

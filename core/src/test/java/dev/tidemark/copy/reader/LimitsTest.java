@@ -3,6 +3,7 @@ package dev.tidemark.copy.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,5 +24,11 @@ class LimitsTest {
       int shards, long left, long largest, long budget, long expected) {
     Limits limits = new Limits(4, largest, budget, Path.of("unused"));
     assertThat(limits.dividedAmong(shards, left).chunkBytes()).isEqualTo(expected);
+  }
+
+  @Test
+  void aPartOfIdenticalRowsHasEightConfiguredChunksThoughMemoryAndKafkaAllowOnlySmallerOnes() {
+    Limits limits = new Limits(4 << 20, 1 << 20, 8 << 20, Path.of("unused"));
+    assertThat(limits.sharedBy(8).dividedAmong(2, 1 << 30).partBytes()).isEqualTo(32 << 20);
   }
 }

@@ -413,7 +413,26 @@ class MergerTest {
     assertThat(merger.report(txid, true).lanes().getFirst().state()).isEqualTo(TableState.FAILED);
   }
 
+  @Test
+  void aPartEmitsCopiesOfOnlyTheRowThatItNames() {
+    Map<Slice, Long> rows = Map.of(row(1, 0), 900L, row(2, 0), 200L);
+    Mark.High high = stage(seeingAll(), Chunk.of(Range.ALL), rows);
+    long hash = hasher.hash(row(1, 0));
+    change(row(1, 0), null);
+    change(row(2, 0), null);
+
+    mark(high.part(hash, hash + 1, 100));
+    assertThat(mirror.counts).isEqualTo(Map.of(row(1, 0), 100L));
+
+    mark(high);
+    assertThat(mirror.counts).isEqualTo(Map.of(row(1, 0), 899L, row(2, 0), 199L));
+  }
+
   private void high(Token token, Chunk chunk, Map<Slice, Long> rows) {
+    mark(stage(token, chunk, rows));
+  }
+
+  private Mark.High stage(Token token, Chunk chunk, Map<Slice, Long> rows) {
     List<Segment> segments = new ArrayList<>();
     Segment.Builder builder = new Segment.Builder(segments::add);
     try (RowMultiset multiset = new RowMultiset(hasher, 64 << 20, spills)) {
@@ -428,7 +447,7 @@ class MergerTest {
     staging.add(segments);
     List<Staged> staged = List.of(new Staged(staging.size() - 1, 1));
     boolean isRepair = merger.copies().stream().anyMatch(CopyView::repair);
-    mark(new Mark.High(PLACEMENT, generation, 1, token, chunk, staged, isRepair, false));
+    return new Mark.High(PLACEMENT, generation, 1, token, chunk, staged, isRepair, false);
   }
 
   private Token seeingAll() {
