@@ -27,9 +27,21 @@ At a part the merger reconciles the chunk as usual, subtracts what it has emitte
 ## What it costs
 
 A row's count used to be zero or the source's, and can now lie between. So a part is large: eight chunks, which is about 430,000 rows of 45 bytes. 200,000 such rows still come at once.
-The checker allows a count in between only after 100 records of that row at one position, and never one above the source's in a first copy.
 
 The stall itself was not timed again. `ResourcesIT` shows that the records now come at many positions.
+
+## In the checker
+
+At first it allowed a count in between after any 100 records of one row at one position. That was wider than P1: it took any format and any size, and in a repair a part could pass the source's count unseen.
+`Parts` now demands what P1 says. The format is `debezium`, the records that were due fill over eight chunks by their real sizes, and each part moves the count toward the source's without passing it.
+The deletes that stand for a truncate may move it toward zero. `PartsTest` plants eight faults, and the old rule accepted four of them. It also rejected a right repair that deletes in parts.
+
+Writing that rule down showed that the product broke P1 in two ways. Neither left a wrong row once the table was live.
+
+| fault | fix | test |
+|---|---|---|
+| The size of a part came from the chunk's heaviest row, and applied to all its rows. Beside 1,000 copies of a row of 300 KB, 200 copies of a short row came in parts too. | A part names that row's hash. | `MergerTest.aPartEmitsCopiesOfOnlyTheRowThatItNames` |
+| A part was eight of the reader's chunks, which shrink with a small heap or a low cap on messages. So it could be 2 MiB where P1 says 32. | It goes by `copy.chunk_mb`. | `LimitsTest` |
 
 ## In the simulator
 

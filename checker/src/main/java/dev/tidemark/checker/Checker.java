@@ -191,7 +191,11 @@ public final class Checker implements AutoCloseable {
       List<Evidence.Table> tables = progress.tables(columns);
       Evidence.Context context =
           new Evidence.Context(
-              unrecorded, pipeline.causes(), pipeline.outputs(), recorder.log()::keyOf);
+              unrecorded,
+              pipeline.causes(),
+              pipeline.outputs(),
+              recorder.log()::keyOf,
+              pipeline.chunkBytes());
       Evidence.Totals totals = evidence.judge(tables, context, findings);
       List<String> all = foundWhileReading.list();
       all.addAll(findings.list());

@@ -14,6 +14,7 @@ import java.util.Set;
  * @param source opens the source's history from the present on, each time that it is called
  * @param outputs by table, the topic and format that it must have; any will do for one left out
  * @param rootTopics those that hold the partitions of one table, and so feed one table of a sink
+ * @param chunkBytes what {@code copy.chunk_mb} is set to
  */
 public record Pipeline(
     String name,
@@ -21,7 +22,8 @@ public record Pipeline(
     Deadline.Attempt<SourceLog> source,
     Causes causes,
     Map<String, Evidence.Output> outputs,
-    Set<String> rootTopics) {
+    Set<String> rootTopics,
+    long chunkBytes) {
 
   /** Whether several tables have been asked to go to this topic, or may have been. */
   boolean shares(String topic) {

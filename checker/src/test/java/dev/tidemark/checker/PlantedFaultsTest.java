@@ -7,7 +7,6 @@ import dev.tidemark.checker.evidence.Findings;
 import dev.tidemark.checker.rules.DigestEvidence;
 import dev.tidemark.checker.rules.FullEvidence;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,28 +174,6 @@ class PlantedFaultsTest {
         .anyMatch(found -> found.contains("too many of a row at pos 20"));
     assertThat(Story.findings(new FullEvidence(directory), story.replace("read 2", "read 1")))
         .anyMatch(found -> found.contains("exact at pos 40, but 1 rows differ"));
-  }
-
-  @Test
-  void aRowMayComeInPartsOfAHundredRecordsOrMoreThatNeverExceedTheSource() {
-    assertThat(findingsOfParts(100, 50)).isEmpty();
-    assertThat(findingsOfParts(99, 51)).anyMatch(found -> found.contains("wrong count at pos 20"));
-    assertThat(findingsOfParts(151, 1))
-        .anyMatch(found -> found.contains("too many of a row at pos 20"));
-    assertThat(findingsOfParts(100, 49))
-        .anyMatch(found -> found.contains("exact at pos 40, but 1 rows differ"));
-  }
-
-  /** The source has 150 copies of the row. */
-  private List<String> findingsOfParts(int first, int rest) {
-    StringBuilder story = new StringBuilder("source 0 - a\n".repeat(150));
-    story.append("report 10 copying 10 0 0\n");
-    for (int seq = 1; seq <= first + rest; seq++) {
-      String flags = seq == first ? " last" : seq == first + rest ? " last exact" : "";
-      story.append("record %d %d read 1 - a%s\n".formatted(seq, seq <= first ? 20 : 40, flags));
-    }
-    story.append("report 40 live 10 %1$d %1$d\n".formatted(first + rest));
-    return Story.findings(new FullEvidence(directory), story.toString());
   }
 
   @Test

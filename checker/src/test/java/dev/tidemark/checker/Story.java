@@ -43,6 +43,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *   alter   seq pos letter         an alter record and its schema, after which every row is that one
  *   compacted                      the topic was asked to be
  * rewritten pos row              after a truncate in the source, DDL has put this row there
+ * debezium                       the format, in which records are only reads and repairs
  * dropped                        the source no longer has the table
  * witness pos                    from here on the history has all DDL
  * disturb pos                    these two are declared causes
@@ -54,6 +55,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 final class Story {
   private static final String TABLE = "public.t";
+
+  /** Eight of these hold about 200 debezium records. */
+  private static final long CHUNK_BYTES = 3000;
+
   private static final Map<String, Columns> COLUMNS =
       Map.of(TABLE, new Columns(List.of(), Map.of("v", "text")));
 
@@ -64,6 +69,7 @@ final class Story {
   private final Deliveries committed;
   private final Deliveries uncommitted;
   private final boolean laned;
+  private final String format;
   private boolean compacted;
   private boolean dropped;
   private boolean hasEventsTopic;
@@ -98,7 +104,8 @@ final class Story {
     }
   }
 
-  private Story(Evidence evidence, Causes causes, boolean laned) {
+  private Story(Evidence evidence, Causes causes, boolean laned, String format) {
+    this.format = format;
     this.evidence = evidence;
     this.causes = causes;
     this.laned = laned;
@@ -113,17 +120,22 @@ final class Story {
 
   static List<String> findings(Evidence evidence, Causes causes, String text) {
     try (evidence) {
-      Story story = new Story(evidence, causes, text.contains("@1"));
+      Story story =
+          new Story(
+              evidence,
+              causes,
+              text.contains("@1"),
+              text.contains("debezium") ? "debezium" : "json");
       ("schema 1\nschema 1 @1\n" + text)
           .lines()
           .filter(line -> !line.isBlank())
           .map(Line::of)
           .forEach(story::tell);
       Map<String, Evidence.Output> outputs =
-          Map.of(TABLE, new Evidence.Output("p.public.t", "json", story.compacted));
+          Map.of(TABLE, new Evidence.Output("p.public.t", story.format, story.compacted));
       evidence.judge(
           story.progress.tables(story.dropped ? Map.of() : COLUMNS),
-          new Evidence.Context(List.of(), causes, outputs, row -> row),
+          new Evidence.Context(List.of(), causes, outputs, row -> row, CHUNK_BYTES),
           story.findings);
       return story.findings.list();
     }
@@ -143,6 +155,7 @@ final class Story {
           progress.add(json("{'shard':0,'epoch':0,'pos':0,'ts':0,'full':true,'lanes':[]}"));
       case "skip" -> progress.skipped(line.lane());
       case "compacted" -> compacted = true;
+      case "debezium" -> {}
       case "dropped" -> dropped = true;
       case "witness" -> causes.witnessDdlFrom(line.number(1));
       case "rewritten" ->
@@ -229,7 +242,7 @@ final class Story {
                     line.lane(),
                     line.word(1),
                     line.field("topic", "p.public.t"),
-                    line.field("format", "json"),
+                    line.field("format", format),
                     line.field("name", "v"),
                     line.field("kind", "text"),
                     line.field("key", ""),
@@ -283,7 +296,9 @@ final class Story {
             + (hasEventsTopic ? ",'events':{'topic':'p.public.t.events'}" : "")
             + ",'by_page':"
             + line.field("by_page", false)
-            + ",'format':'json','placement':"
+            + ",'format':'"
+            + format
+            + "','placement':"
             + line.field("placement", 0)
             + (line.words().size() > 6
                 ? ",'gap':{'from':" + line.word(6) + ",'to':" + line.word(7) + "}"
@@ -320,6 +335,19 @@ final class Story {
                 origin,
                 words.contains("last"),
                 words.contains("exact"));
+    if (format.equals("debezium")) {
+      value =
+          "{'before':%s,'after':%s,'op':'%s','source':{'seq':%s,'lsn':%s%s,'last':%s,'exact':%s}}"
+              .formatted(
+                  image(line.word(5)),
+                  image(line.word(6)),
+                  line.word(3).charAt(0),
+                  line.word(1),
+                  line.word(2),
+                  origin.replace("origin", "tidemark_origin"),
+                  words.contains("last"),
+                  words.contains("exact"));
+    }
     byte[] key = words.contains("keyed") ? json("{'v':'a'}") : null;
     var record =
         new ConsumerRecord<>(

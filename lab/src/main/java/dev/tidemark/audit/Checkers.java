@@ -30,7 +30,8 @@ public final class Checkers {
             () -> url.startsWith("store:") ? new StoreLog(url, scope) : new PostgresLog(url, scope),
             Causes.unknown(),
             Map.of(),
-            Set.of());
+            Set.of(),
+            config.copy().chunkBytes());
     return Checker.start(pipeline, directory, mode);
   }
 

@@ -154,7 +154,8 @@ public final class MigrationTrial {
         Stream.of(Change.values())
             .filter(Change::partitioned)
             .map(change -> topicOf(change.table()))
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        Operator.chunkBytes(setup));
   }
 
   private String topicOf(String root) {

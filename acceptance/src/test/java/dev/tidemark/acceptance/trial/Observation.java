@@ -62,7 +62,8 @@ final class Observation implements AutoCloseable {
         () -> log,
         history.causes,
         outputs,
-        Set.of());
+        Set.of(),
+        Operator.chunkBytes(setup));
   }
 
   private void received(Delivery delivery, Decoded decoded) {

@@ -111,6 +111,10 @@ record Operator(
             history.setup.shards(), Setup.MAX_CONNECTIONS, readCapMbS, chunkMb(history.setup));
   }
 
+  static long chunkBytes(Setup setup) {
+    return (long) (chunkMb(setup) * (1 << 20));
+  }
+
   private static double chunkMb(Setup setup) {
     if (setup.has(Trait.WHOLE_TABLES)) {
       return 4;

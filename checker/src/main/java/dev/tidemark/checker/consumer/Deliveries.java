@@ -134,7 +134,11 @@ public final class Deliveries {
     if (topicOf(delivery) == Evidence.Topic.TABLE) {
       observer.accept(delivery, decoded);
     }
-    return decoded.with(delivery.number(decoded.records()));
+    List<Received> rows = delivery.number(decoded.records());
+    return decoded.with(
+        decoded.format().equals("debezium")
+            ? rows.stream().map(row -> row.sized(delivery.bytes())).toList()
+            : rows);
   }
 
   private Evidence.Topic topicOf(Delivery delivery) {

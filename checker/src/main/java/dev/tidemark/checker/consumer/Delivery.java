@@ -84,6 +84,11 @@ public record Delivery(
     return numbered;
   }
 
+  /** Those of its key and its value. It must have a value. */
+  int bytes() {
+    return (record.key() == null ? 0 : record.key().length) + record.value().length;
+  }
+
   /** Of all that a resend must keep: the partition, the key, the value and the headers. */
   long hash() {
     long hash = RowIdentity.mix(RowIdentity.column(record.topic()), record.partition());

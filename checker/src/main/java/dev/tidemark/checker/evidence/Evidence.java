@@ -52,12 +52,14 @@ public interface Evidence extends AutoCloseable {
    * @param unrecorded where the source's history is not known
    * @param outputs by table, where and in which format its records were asked for
    * @param keys gives a row's key, or the row itself where that is not known
+   * @param chunkBytes what {@code copy.chunk_mb} is set to
    */
   record Context(
       List<Stretch> unrecorded,
       Causes causes,
       Map<String, Output> outputs,
-      LongUnaryOperator keys) {}
+      LongUnaryOperator keys,
+      long chunkBytes) {}
 
   /** In a {@code compacted} topic no record may say exact, as those before it can be gone. */
   record Output(String topic, String format, boolean compacted) {}

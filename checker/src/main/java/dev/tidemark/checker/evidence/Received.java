@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param digest what each of its {@code count} changes adds to the lane's digest
  * @param read whether its {@code op} is {@code read}
  * @param number its place among its table's records at this position, or zero if it gives none
+ * @param bytes the size of its Kafka record, in a format that needs one for each copy of a row;
+ *     zero in any other
  */
 public record Received(
     long seq,
@@ -22,7 +24,8 @@ public record Received(
     boolean last,
     boolean exact,
     Emptying emptying,
-    long number) {
+    long number,
+    int bytes) {
   /** As its value has it. The number is in the headers. */
   public Received(
       long seq,
@@ -36,12 +39,17 @@ public record Received(
       boolean last,
       boolean exact,
       Emptying emptying) {
-    this(seq, pos, count, before, after, commit, digest, read, last, exact, emptying, 0);
+    this(seq, pos, count, before, after, commit, digest, read, last, exact, emptying, 0, 0);
   }
 
   public Received numbered(long place) {
     return new Received(
-        seq, pos, count, before, after, commit, digest, read, last, exact, emptying, place);
+        seq, pos, count, before, after, commit, digest, read, last, exact, emptying, place, bytes);
+  }
+
+  public Received sized(int size) {
+    return new Received(
+        seq, pos, count, before, after, commit, digest, read, last, exact, emptying, number, size);
   }
 
   /** Stands for what an alteration makes of one row. No topic has such a record. */
@@ -93,14 +101,15 @@ public record Received(
             last,
             exact,
             emptying,
-            number)
+            number,
+            bytes)
         : this;
   }
 
   public void writeTo(Spool.Tape tape) {
     tape.add(count << 5 | emptying.code() << 3 | (read ? 4 : 0) | (last ? 2 : 0) | (exact ? 1 : 0));
     tape.add(seq).add(pos).add(before).add(after).add(commit).add(digest.high()).add(digest.low());
-    tape.add(number);
+    tape.add(number).add(bytes);
   }
 
   public static @Nullable Received next(Spool.Reader in) {
@@ -120,6 +129,7 @@ public record Received(
         (packed & 2) != 0,
         (packed & 1) != 0,
         Emptying.ofCode(packed >> 3 & 3),
-        in.next());
+        in.next(),
+        (int) in.next());
   }
 }

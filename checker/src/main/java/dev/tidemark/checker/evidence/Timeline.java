@@ -43,6 +43,9 @@ public final class Timeline {
   /** By generation, the position of the first report after each copy by page. */
   private final NavigableMap<Long, Long> copiesByPage = new TreeMap<>();
 
+  /** By generation, whether a report has called it a repair. */
+  private final NavigableMap<Long, Boolean> repairs = new TreeMap<>();
+
   private @Nullable Report latest;
   private @Nullable Report firstOfEpoch;
   private int copies;
@@ -62,6 +65,12 @@ public final class Timeline {
     return copy != null && pos <= copy.getValue();
   }
 
+  /** Whether the latest copy by this position began from earlier rows. */
+  public boolean repairsAt(long pos) {
+    Map.Entry<Long, Boolean> copy = repairs.floorEntry(pos);
+    return copy != null && copy.getValue();
+  }
+
   public void add(Report report) {
     Report previous = latest;
     latest = report;
@@ -75,9 +84,11 @@ public final class Timeline {
       firstOfEpoch = report;
       phases.subList(1, phases.size()).clear();
       gaps.clear();
+      repairs.clear();
       endedSpans.clear();
       firstOfSpan = null;
     }
+    repairs.merge(report.generation(), report.state().equals("repairing"), Boolean::logicalOr);
     if (previous == null || firstOfSpan == null) {
       firstOfSpan = report;
     } else if (!report.sameStateAs(previous)) {

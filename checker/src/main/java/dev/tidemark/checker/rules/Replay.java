@@ -63,7 +63,12 @@ final class Replay {
             && lanes.stream().anyMatch(lane -> lane.debezium);
     rows =
         new RowRules(
-            lanes.size(), rowLanes, causes.disturbedFrom(table.name()), emptiesByDeletes, broken);
+            lanes.size(),
+            rowLanes,
+            causes.disturbedFrom(table.name()),
+            emptiesByDeletes,
+            new Parts(context.chunkBytes()),
+            broken);
     events = new BusinessEvents(lanes.size() > 1, new TableOrder(causes.complete()));
     startPos =
         causes.complete()
@@ -150,7 +155,8 @@ final class Replay {
     if ((table.exists() || causes.witnessesDdl()) && !Stretch.anyHolds(unrecorded, pos)) {
       if (own && !hidden) {
         boolean byPage = lanes.stream().anyMatch(lane -> lane.timeline.copiesByPageAt(pos));
-        rows.judge(pos, live, weakest == Timeline.Promise.COPYING, byPage);
+        boolean repairing = lanes.stream().anyMatch(lane -> lane.timeline.repairsAt(pos));
+        rows.judge(pos, live, weakest == Timeline.Promise.COPYING, byPage, repairing);
       }
       // A move costs no event, so a moved table owes each that no report has disclaimed.
       boolean moved =

@@ -6,8 +6,6 @@ import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.RowIdentity;
 import dev.tidemark.checker.evidence.SourceChange;
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -20,9 +18,6 @@ import java.util.function.Consumer;
  * only be no higher than the source's. One that is too low then shows once the table is live.
  */
 final class RowRules {
-  /** So many records of one row at one position may be only a part of its copies. */
-  private static final int LEAST_PART_COPIES = 100;
-
   private final int lanes;
   private final long disturbedPos;
   private final boolean emptiesByDeletes;
@@ -30,15 +25,7 @@ final class RowRules {
   private final RowCounts counts;
   private final Longs emitted = new Longs();
   private final Longs written = new Longs();
-
-  /** The rows that have had enough records for a part at this position. */
-  private final Set<Long> parts = new HashSet<>();
-
-  /** The rows that have come in a part, and have yet to reach the source's count. */
-  private final Set<Long> unfinished = new HashSet<>();
-
-  private long repeatedRow;
-  private int repeats;
+  private final Parts parts;
   private final BitSet exact = new BitSet();
   private final BitSet wasExact = new BitSet();
   private boolean sourceWasEmptied;
@@ -54,7 +41,9 @@ final class RowRules {
       RowLanes rowLanes,
       long disturbedPos,
       boolean emptiesByDeletes,
+      Parts parts,
       Consumer<String> broken) {
+    this.parts = parts;
     this.lanes = lanes;
     this.disturbedPos = disturbedPos;
     this.emptiesByDeletes = emptiesByDeletes;
@@ -96,14 +85,7 @@ final class RowRules {
       counts.addToOutput(record.after(), record.count(), lane);
       return;
     }
-    if (record.commit() == 0) {
-      long row = record.after() == RowIdentity.NONE ? record.before() : record.after();
-      repeats = row == repeatedRow ? repeats + 1 : 1;
-      repeatedRow = row;
-      if (repeats == LEAST_PART_COPIES) {
-        parts.add(row);
-      }
-    }
+    parts.note(record);
     if (record.truncates()) {
       counts.emptyOutput(lane);
     }
@@ -126,7 +108,7 @@ final class RowRules {
   }
 
   /** {@code live} has the lanes that progress calls so at this position. */
-  void judge(long pos, BitSet live, boolean copying, boolean byPage) {
+  void judge(long pos, BitSet live, boolean copying, boolean byPage, boolean repairing) {
     String claim = exact.isEmpty() ? "live" : "exact";
     exact.or(live);
     if (pos < disturbedPos) {
@@ -136,14 +118,14 @@ final class RowRules {
     if (exact.cardinality() == lanes) {
       // The rows whose lane is not known are in one of them.
       exact.set(lanes);
-      unfinished.clear();
+      parts.finishAll();
     } else if (byPage) {
       requireNoSurplus(emitted, pos);
       if (copying) {
         requireNoSurplus(written, pos);
       }
     } else {
-      judgeTouchedRows(pos, copying);
+      judgeTouchedRows(pos, copying, copying && !repairing);
     }
     comparisons += exact.isEmpty() ? 0 : 1;
     for (int lane = exact.nextSetBit(0); lane >= 0; lane = exact.nextSetBit(lane + 1)) {
@@ -156,18 +138,22 @@ final class RowRules {
     }
   }
 
-  private void judgeTouchedRows(long pos, boolean copying) {
+  private void judgeTouchedRows(long pos, boolean copying, boolean firstCopy) {
+    boolean mayBeEmptied = emptiesByDeletes && sourceWasEmptied;
     for (int index = 0; index < emitted.size(); index++) {
       long row = emitted.get(index);
-      if (counts.inOutput(row) != counts.inSource(row)
-          && (parts.contains(row) || (copying && unfinished.contains(row)))) {
-        unfinished.add(row);
-        if (copying) {
-          requireNoSurplus(row, pos);
-        }
-      } else if (!(emptiesByDeletes && sourceWasEmptied && counts.inOutput(row) == 0)) {
+      long count = counts.inOutput(row);
+      long due = counts.inSource(row);
+      if (count != due
+          && (parts.admit(row, count, due) || (mayBeEmptied && parts.admit(row, count, 0)))) {
+        continue;
+      }
+      if (count != due && firstCopy && parts.isUnfinished(row) && !parts.hasGrown(row)) {
+        // A delete takes back a copy that a part has brought.
+        requireNoSurplus(row, pos);
+      } else if (!(mayBeEmptied && count == 0)) {
         requireEqual(row, pos, "a row was emitted with a wrong count");
-        unfinished.remove(row);
+        parts.finish(row);
         if (copying) {
           counts.settle(row);
         }
@@ -175,8 +161,8 @@ final class RowRules {
     }
     for (int index = 0; index < written.size(); index++) {
       long row = written.get(index);
-      if (unfinished.contains(row)) {
-        if (copying) {
+      if (parts.isUnfinished(row)) {
+        if (firstCopy) {
           requireNoSurplus(row, pos);
         }
       } else if (counts.settled(row) || (pos < disturbedPos && counts.inOutput(row) != 0)) {
@@ -212,8 +198,7 @@ final class RowRules {
   void forgetTouchedRows() {
     emitted.clear();
     written.clear();
-    parts.clear();
-    repeats = 0;
+    parts.forgetPosition();
   }
 
   void forgetPosition() {
