@@ -75,6 +75,7 @@ class QuickStartIT {
                   """
                   SELECT slot_name FROM pg_replication_slots UNION ALL SELECT evtname FROM pg_event_trigger
                   UNION ALL SELECT pubname FROM pg_publication WHERE pubname <> 'theirs'
+                  UNION ALL SELECT oid::text FROM pg_largeobject_metadata
                   """)) {
         assertThat(left.next()).isFalse();
       }

@@ -30,7 +30,8 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
       throw new SourceException(
           names.sql(
                   "the schema @name@ belongs to another user, and its event triggers are missing;")
-              + RUN_THE_SCRIPT);
+              + RUN_THE_SCRIPT
+              + ", and a superuser any step that the script hands back");
     }
   }
 
@@ -102,7 +103,9 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
         database.execute(InstallationScript.QUIETLY + String.join("\n", undo()));
       } catch (SourceException e) {
         throw needsSuperuser(
-            e, "the slot is gone, but only a superuser may run " + String.join(" ", undo()));
+            e,
+            "the slot is gone, but only a superuser or the role that ran the set-up may run "
+                + String.join(" ", undo()));
       }
     }
     // A database that was replaced by a copy keeps the slot, and leaves all else in the copy.
