@@ -47,7 +47,7 @@ The table stays as the index, and for commits that queries do not see yet. A mis
 After about 256 pages, the relay packs the receipts that are still needed, unless a transaction with DDL is open.
 A standby's copy of the slot can be behind the receipts that were removed. So a commit that a relay has confirmed needs none, which `slot_seen` records inside the log. A forgery is never confirmed, and lies below the next slot's floor.
 
-The price is an object outside the schema, which dumps include and `destroy` must remove. A row of the table names it, for `vacuumlo`. If it is lost all the same, a crash with unread DDL costs a gap.
+The price is an object outside the schema, which dumps include and `destroy` must remove. A materialized view names it, for `vacuumlo`; a row of the table did so at first, but [went with each crash](message-copies.md#narrowing-what-counts-as-incomplete). If it is lost all the same, a crash with unread DDL costs a gap.
 On 14, by hand: a promoted standby had the same receipts, `vacuumlo` spared the object, and a reader dumped it. A page took 0.05 ms (5,000 in one statement, run once), and packing them 40 ms.
 
 ## What remains

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
@@ -16,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Changes that can have no events cost later commits none, though no node runs meanwhile. */
@@ -103,6 +106,49 @@ class LaterCommitsIT {
       assertThat(lane(table).gap().stretches())
           .anyMatch(gap -> gap.from() <= beforeLoss && gap.to() >= afterLoss);
     }
+  }
+
+  /** Without {@code copy_message} at work, the triggers do as those before 0.8.0 did. */
+  @ParameterizedTest
+  @CsvSource({"earlier release, false", "removed, true", "lo_compat_privileges, false"})
+  void whatFollowsUndecodableDdlWithNoCopiesLiesInAGapAndEndsExact(String cause, boolean excludes) {
+    if (excludes) {
+      rig.set("source.exclude", List.of("hidden.*"));
+    }
+    Names names = Names.of(Rig.NAME);
+    String remove = names.sql("SELECT lo_unlink(@name@.copies_object(0))");
+    if (cause.equals("earlier release")) {
+      server.execute(
+          remove,
+          names.sql(
+              "CREATE OR REPLACE FUNCTION @name@.copy_message(pos pg_lsn, body bytea) RETURNS void LANGUAGE sql AS ''"));
+    }
+    server.execute("INSERT INTO t VALUES (1, 'before')");
+    long beforeLoss = position();
+    commitUndecodably(
+        """
+        SET LOCAL lo_compat_privileges = %s;
+        ALTER TABLE t ADD m int; ALTER TABLE u RENAME TO v; CREATE TABLE u (LIKE v)
+        """
+            .formatted(cause.equals("lo_compat_privileges")));
+    server.execute(
+        "INSERT INTO t VALUES (2, 't'); INSERT INTO v VALUES (2, 'v'); INSERT INTO u VALUES (2, 'u')");
+    long afterInserts = position();
+    if (cause.equals("earlier release")) {
+      server.execute("SET ROLE admin", rig.run("check", "--sql").out());
+    } else if (cause.equals("removed")) {
+      server.execute(remove);
+    }
+
+    startAndAwaitExact("t");
+
+    for (String table : List.of("t", "u", "v")) {
+      awaitExact(table);
+      assertThat(events(table)).isSubsetOf("before");
+      assertThat(lane(table).gap().stretches())
+          .anyMatch(gap -> gap.from() <= beforeLoss && gap.to() >= afterInserts);
+    }
+    assertThat(rig.run("verify").succeeded().out()).startsWith("Exact: 3 tables");
   }
 
   /** After a long run of failures the relay no longer places each one, but searches. */

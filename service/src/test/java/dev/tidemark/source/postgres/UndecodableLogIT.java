@@ -49,6 +49,26 @@ class UndecodableLogIT {
   private static final String DISGUISE =
       "ALTER TABLE people DROP note; ALTER TABLE people RENAME secret TO note; ALTER TABLE people ADD secret text";
 
+  /** What vacuumlo does, which the server of the tests lacks. */
+  private static final String REMOVE_ORPHANED_LARGE_OBJECTS =
+      """
+      DO $$
+      DECLARE
+        orphans oid[] := ARRAY(SELECT oid FROM pg_largeobject_metadata);
+        named record;
+      BEGIN
+        FOR named IN
+          SELECT attname, attrelid::regclass FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+          WHERE attnum > 0 AND atttypid = 'oid'::regtype AND relkind IN ('r', 'm')
+            AND relnamespace::regnamespace::text !~ '^pg_'
+        LOOP
+          EXECUTE format('SELECT ARRAY(SELECT unnest($1) EXCEPT SELECT %I FROM %s)', named.attname, named.attrelid)
+          INTO orphans USING orphans;
+        END LOOP;
+        PERFORM lo_unlink(id) FROM unnest(orphans) id;
+      END $$
+      """;
+
   /** From an insert's type to the text of its only column. */
   private static final int INSERT_HEADER_BYTES = 13;
 
@@ -154,9 +174,84 @@ class UndecodableLogIT {
     assertThatTheSlotIsReplaced();
   }
 
-  /** Its last messages come before a commit that the first tail is asked to confirm. */
   @Test
-  void anUndecodableRevokeCountsThoughItsTransactionHasTurnedReadOnly() throws IOException {
+  void aTransactionThatIsOpenWhileLostCopiesAreReplacedCountsAsIncomplete() throws IOException {
+    captureATableWithASecret();
+    Client migration = database.client().execute("BEGIN", "INSERT INTO t VALUES (1)", DISGUISE);
+    database.execute(names.sql("SELECT lo_unlink(@name@.copies_object(0))"));
+    database.execute(names.sql("SELECT @name@.prepare_receipts()"));
+    migration.execute("ALTER TABLE imports ADD m int", "COMMIT").close();
+
+    assertThatTheSlotIsReplaced();
+  }
+
+  @Test
+  void aTransactionThatBeginsAfterLostCopiesAreReplacedKeepsItsDdl() throws IOException {
+    captureATableWithASecret();
+    database.execute(
+        names.sql("SELECT lo_unlink(@name@.copies_object(0))"),
+        "ALTER TABLE t ALTER id SET NOT NULL",
+        names.sql("SELECT @name@.prepare_receipts()"),
+        "INSERT INTO t VALUES (1); ALTER TABLE imports ADD m int");
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)");
+
+    List<LogRecorder.Commit> commits = readAtTheThirdTry(database.source());
+
+    assertThat(lastColumns(commits)).endsWith("m");
+    assertThat(story(commits)).containsExactly("lost", "2");
+  }
+
+  @Test
+  void aTransactionWithNoDdlNeedsNoCopies() throws IOException {
+    captureATableWithASecret();
+    database.execute(names.sql("SELECT lo_unlink(@name@.ledger())"), "INSERT INTO t VALUES (1)");
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)");
+
+    assertThat(story(readAtTheThirdTry(database.source()))).containsExactly("lost", "2");
+  }
+
+  @Test
+  void anAdministratorWhoMayNotMakeLargeObjectsHoldsNoLaterCommitUp() throws IOException {
+    database.disconnect();
+    database.execute(
+        names.sql(
+            """
+            CREATE ROLE @name@_plain; ALTER FUNCTION @name@.touch_catalog OWNER TO @name@_plain;
+            REVOKE EXECUTE ON FUNCTION lo_create FROM PUBLIC
+            """),
+        "INSERT INTO t VALUES (1)");
+    moveTheDatabase();
+    database.execute("INSERT INTO t VALUES (2)");
+
+    assertThat(story(readAtTheThirdTry(database.source()))).containsExactly("lost", "2");
+  }
+
+  @Test
+  void copiesOfMessagesOutlastVacuumloAfterACrash() throws IOException {
+    captureATableWithASecret();
+    database.disconnect();
+    database.execute(
+        "INSERT INTO t VALUES (1); ALTER TABLE imports ADD m int",
+        "SELECT lo_create(0)",
+        // As a crash does.
+        names.sql("TRUNCATE @name@.tidemark_scratch_receipts"),
+        REMOVE_ORPHANED_LARGE_OBJECTS);
+    assertThat(database.query("SELECT count(*) FROM pg_largeobject_metadata")).isEqualTo("3");
+    moveTheDatabase();
+
+    assertThat(lastColumns(readAtTheThirdTry(database.source()))).endsWith("m");
+  }
+
+  /**
+   * Its last messages come before a commit that the first tail is asked to confirm, and before
+   * megabytes that any user can log as copies.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void anUndecodableRevokeCountsThoughItsTransactionHasTurnedReadOnly(int forgedMegabytes)
+      throws IOException {
     Administrator administrator = new Administrator(database);
     database.disconnect();
     administrator.setUp();
@@ -164,6 +259,14 @@ class UndecodableLogIT {
     database.execute("BEGIN", "INSERT INTO t VALUES (1)");
     database.execute("REVOKE SELECT ON t FROM " + administrator.role());
     database.execute("SET TRANSACTION READ ONLY", "PREPARE TRANSACTION 'revoke'");
+    database.execute(
+        names
+            .sql(
+                """
+                SELECT count(pg_logical_emit_message(false, '@name@$copy', repeat(md5(n::text), 32768)))
+                FROM generate_series(1, %d) n
+                """)
+            .formatted(forgedMegabytes));
     byte[] earlier = {2};
     try (Session session = source.connect("test");
         LogRecorder log = new LogRecorder(source.tail("relay"))) {

@@ -108,7 +108,7 @@ class UnsignedDdlIT {
   @ValueSource(
       strings = {
         "INSERT INTO @name@.tidemark_scratch_receipts VALUES (8)",
-        "UPDATE @name@.tidemark_scratch_receipts SET ledger = NULL",
+        "UPDATE @name@.tidemark_scratch_receipts SET bound = NULL",
         "DELETE FROM @name@.tidemark_scratch_receipts",
         "INSERT INTO @name@.tidemark_scratch_counters VALUES (pg_current_xact_id(), 1)"
       })

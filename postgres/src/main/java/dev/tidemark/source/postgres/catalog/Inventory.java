@@ -30,7 +30,7 @@ public record Inventory(
        FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema')
         AND NOT (n.nspname ^@ 'tidemark_'
-          AND (c.relname IN ('tidemark_state', 'tidemark_upgrade') OR c.relname ^@ 'tidemark_scratch'))
+          AND (c.relname IN ('tidemark_state', 'tidemark_upgrade', 'tidemark_objects') OR c.relname ^@ 'tidemark_scratch'))
       """;
 
   /** As {@link #TABLES}, for a query that returns their names, through {@link IllegibleNames}. */

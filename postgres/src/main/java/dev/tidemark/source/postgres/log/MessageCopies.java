@@ -4,8 +4,10 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,22 +73,33 @@ record MessageCopies(
    * Those with messages, of the commits whose records begin from the one position and below the
    * other. Empty if any message may be missing.
    *
+   * @param searched whether the stretch may have other commits than the one that has failed
    * @param reopen ends the last stream, and starts one with debug notices at this position
    */
-  Optional<List<Commit>> of(long fromPos, long belowPos, LongFunction<LogStream> reopen) {
+  Optional<List<Commit>> of(
+      long fromPos, long belowPos, boolean searched, LongFunction<LogStream> reopen) {
     try (Database database = connect.get()) {
       database.setSilenceMillis(0);
-      Optional<NavigableMap<Long, Long>> txids =
-          read(database, List.of()).flatMap(_ -> place(database, fromPos, belowPos, reopen));
-      return txids.flatMap(byPlace -> commits(database, byPlace));
+      return place(database, fromPos, belowPos, reopen)
+          .flatMap(txids -> commits(database, txids, searched));
     }
   }
 
   private Optional<NavigableMap<Long, Long>> place(
       Database database, long fromPos, long belowPos, LongFunction<LogStream> reopen) {
-    // The stream must meet a commit that it is sure to announce.
-    long recentTxid =
-        database.number(names.sql("SELECT pg_current_xact_id()::text FROM @name@.touch_catalog()"));
+    long recentTxid;
+    try {
+      // The stream must meet a commit that it is sure to announce.
+      recentTxid =
+          database.number(
+              names.sql("SELECT pg_current_xact_id()::text FROM @name@.touch_catalog()"));
+    } catch (SourceException e) {
+      if (ServerErrors.state(e).equals("42501")) {
+        // The administrator may no longer make large objects.
+        return Optional.empty();
+      }
+      throw e;
+    }
     long endPos = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
     CommitPlaces places = new CommitPlaces(fromPos, belowPos);
     reopen
@@ -104,9 +117,14 @@ record MessageCopies(
         });
   }
 
-  private Optional<List<Commit>> commits(Database database, NavigableMap<Long, Long> txids) {
+  private Optional<List<Commit>> commits(
+      Database database, NavigableMap<Long, Long> txids, boolean searched) {
+    if (txids.isEmpty() && !searched) {
+      // It has changed no catalog, so it has no DDL.
+      return Optional.of(List.of());
+    }
     txids.values().forEach(receipts::awaitVisible);
-    return read(database, List.copyOf(txids.values()))
+    return read(database, List.copyOf(txids.values()), searched)
         .map(copies -> {
           Map<Long, List<Copy>> byTxid = copies.stream().collect(groupingBy(Copy::txid));
           List<Commit> commits = new ArrayList<>();
@@ -122,20 +140,19 @@ record MessageCopies(
   }
 
   private List<Copy> withLogged(long txid, List<Copy> stored) {
-    Map<Slice, List<Copy>> byTicket = logged.of(txid);
     Stream<Copy> tasks =
         stored.stream()
             .filter(copy -> copy.kind() == TICKET)
-            .flatMap(ticket -> Stream.ofNullable(byTicket.get(ticket.payload())))
-            .filter(task -> task.getFirst().kind() == TASK_BEGUN)
+            .map(ticket -> logged.of(txid, ticket.payload()))
+            .filter(task -> !task.isEmpty() && task.getFirst().kind() == TASK_BEGUN)
             .flatMap(List::stream);
     return Stream.concat(stored.stream(), tasks).sorted(comparingLong(Copy::pos)).toList();
   }
 
-  private Optional<List<Copy>> read(Database database, List<Long> txids) {
+  private Optional<List<Copy>> read(Database database, List<Long> txids, boolean searched) {
     List<Optional<Copy>> rows =
         database.query(
-            names.sql("SELECT pos, txid, micros, body FROM @name@.message_copies(?::bigint[])"),
+            names.sql("SELECT pos, txid, micros, body FROM @name@.message_copies(?::bigint[], ?)"),
             row ->
                 row.getObject(1) == null
                     ? Optional.empty()
@@ -145,7 +162,8 @@ record MessageCopies(
                             row.getLong(2),
                             row.getLong(3),
                             Slice.of(row.getBytes(4)))),
-            (Object) txids.stream().mapToLong(Long::longValue).toArray());
+            txids.stream().mapToLong(Long::longValue).toArray(),
+            searched);
     return rows.stream().allMatch(Optional::isPresent)
         ? Optional.of(rows.stream().flatMap(Optional::stream).toList())
         : Optional.empty();

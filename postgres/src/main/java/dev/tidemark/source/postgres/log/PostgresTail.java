@@ -121,7 +121,7 @@ public final class PostgresTail implements LogTail {
     changedPages = new ChangedPages(beside, names);
     Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
     rights = new RightsWatch(beside, names, gates, receipts);
-    loggedCopies = new LoggedCopies(beside);
+    loggedCopies = new LoggedCopies(beside, options.spillDirectory());
     Messages messages =
         new Messages(
             names, secrets, secretWatch, marks, receipts, loggedCopies, guard, publications);
@@ -325,6 +325,7 @@ public final class PostgresTail implements LogTail {
   public void close() {
     rights.close();
     stream.close();
+    loggedCopies.close();
   }
 
   /** Returns the slot's position. */

@@ -101,8 +101,10 @@ final class UndecodedCommits {
     if (exact.isEmpty()) {
       messageCopies.logged().forget();
     }
+    // The server has decoded the commits before the failing one, and had nothing to send of them.
+    long from = exact.isEmpty() ? failed.pos() : Math.max(failed.pos(), next - INTO_COMMIT_BYTES);
     Optional<List<MessageCopies.Commit>> copied =
-        messageCopies.of(failed.pos(), next, pos -> streams.reopen(pos, Notices.DEBUG2));
+        messageCopies.of(from, next, exact.isEmpty(), pos -> streams.reopen(pos, Notices.DEBUG2));
     if (copied.isEmpty() && couldUnseenDdlLeak()) {
       return OptionalLong.empty();
     }

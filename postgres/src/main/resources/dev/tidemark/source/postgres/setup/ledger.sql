@@ -8,6 +8,18 @@
 CREATE SEQUENCE IF NOT EXISTS @name@.ledger_id MINVALUE 0;
 CREATE SEQUENCE IF NOT EXISTS @name@.ledger_serial;
 
+-- vacuumlo removes the large objects that no row names, and a crash leaves no row in an unlogged table.
+-- This names the ledger and the two objects of message_copies.sql.
+CREATE MATERIALIZED VIEW IF NOT EXISTS @name@.tidemark_objects AS
+SELECT ((pg_sequence_last_value(to_regclass('@name@.ledger_id')) + place) & 4294967295)::oid AS id
+FROM generate_series(0, 2) place WITH NO DATA;
+DO $$
+BEGIN
+  IF NOT (SELECT relispopulated FROM pg_class WHERE oid = '@name@.tidemark_objects'::regclass) THEN
+    REFRESH MATERIALIZED VIEW @name@.tidemark_objects;
+  END IF;
+END $$;
+
 -- Null if it is missing, out of reach, or open to all writers. Any role could make one under its id.
 CREATE OR REPLACE FUNCTION @name@.ledger() RETURNS oid
 LANGUAGE plpgsql SET jit = off SET enable_seqscan = off AS $$
@@ -139,6 +151,8 @@ BEGIN
     PERFORM @name@.make_large_object(id);
     PERFORM @name@.pack_ledger(id, '{}');
     PERFORM setval('@name@.ledger_id', id::bigint);
+    PERFORM @name@.run('REFRESH MATERIALIZED VIEW @name@.tidemark_objects')
+    WHERE to_regclass('@name@.tidemark_objects') IS NOT NULL;
   END IF;
 EXCEPTION WHEN OTHERS THEN
   -- DDL fires the event triggers of others, which may fail.

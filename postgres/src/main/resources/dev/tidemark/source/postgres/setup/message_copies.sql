@@ -9,8 +9,10 @@
 CREATE SEQUENCE IF NOT EXISTS @name@.copies_page MINVALUE 0;
 -- Where the log ended when the objects last took turns.
 CREATE SEQUENCE IF NOT EXISTS @name@.copies_turned MINVALUE 0;
--- Below this position a message may have no copy.
+-- Where a trigger last failed to write a copy.
 CREATE SEQUENCE IF NOT EXISTS @name@.copies_since MINVALUE 0;
+-- Where the log ended just before an object was last made. Only older transactions have messages below it.
+CREATE SEQUENCE IF NOT EXISTS @name@.copies_made MINVALUE 0;
 
 -- Object 0 or 1. Null unless it is the administrator's, as any role could make one under its id.
 CREATE OR REPLACE FUNCTION @name@.copies_object(side bigint) RETURNS oid
@@ -66,8 +68,12 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.make_copies_objects() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   LOCK @name@.tidemark_turn IN EXCLUSIVE MODE;
-  PERFORM @name@.make_large_object((id::bigint + 1 + side)::oid), @name@.note_missing_copy()
-  FROM @name@.ledger() id, generate_series(0, 1) side WHERE id IS NOT NULL AND @name@.copies_object(side) IS NULL;
+  IF @name@.ledger() IS NOT NULL AND (@name@.copies_object(0) IS NULL OR @name@.copies_object(1) IS NULL) THEN
+    -- This block gets its transaction id only afterwards, and leaves it in the new object's row.
+    PERFORM setval('@name@.copies_made', (pg_current_wal_insert_lsn() - '0/0')::bigint);
+    PERFORM @name@.make_large_object((@name@.ledger()::bigint + 1 + side)::oid)
+    FROM generate_series(0, 1) side WHERE @name@.copies_object(side) IS NULL;
+  END IF;
 EXCEPTION WHEN OTHERS THEN
   -- DDL fires the event triggers of others, which may fail.
   RAISE WARNING 'Tidemark cannot make the large objects for copies of its messages (%)', SQLERRM;
@@ -138,12 +144,18 @@ BEGIN
   END LOOP;
 END $$;
 
--- The copies of these transactions, in the log's order. If any transaction that the slot has yet to give
--- may lack one, a row of nulls comes last. The receipts show that too, should an object have been emptied.
-CREATE OR REPLACE FUNCTION @name@.message_copies(txids bigint[])
+-- The copies of these transactions, in the log's order. If one may be missing, a row of nulls comes last.
+-- The receipts show that too, should an object have been emptied. If the relay has "searched", it has also
+-- passed over transactions that are not listed, and whose age is unknown.
+CREATE OR REPLACE FUNCTION @name@.message_copies(txids bigint[], searched boolean)
 RETURNS TABLE (pos bigint, txid bigint, micros bigint, body bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET enable_nestloop = off AS $$
 #variable_conflict use_column
+DECLARE
+  restart CONSTANT bigint := @name@.slot_restart();
+  -- A position beyond the log's end has come with a dump.
+  log_end CONSTANT bigint := pg_current_wal_insert_lsn() - '0/0';
+  made CONSTANT bigint := (SELECT last_value FROM @name@.copies_made WHERE last_value BETWEEN restart + 1 AND log_end);
 BEGIN
   RETURN QUERY WITH copies AS MATERIALIZED (
     SELECT pos, txid, micros, string_agg(part, '' ORDER BY place) FILTER (WHERE txid = ANY (txids)) AS body,
@@ -153,9 +165,15 @@ BEGIN
   UNION ALL
   SELECT NULL, NULL, NULL, NULL
   WHERE @name@.copies_object(0) IS NULL OR @name@.copies_object(1) IS NULL
-    OR (SELECT last_value BETWEEN @name@.slot_restart() + 1 AND pg_current_wal_insert_lsn() - '0/0' FROM @name@.copies_since)
+    OR made IS NOT NULL AND (searched
+      -- Releases up to 0.5.0 left no receipts, and their triggers may have run beside the making.
+      OR (SELECT last_value > restart FROM @name@.keyless_pos)
+      OR EXISTS (SELECT FROM unnest(txids) listed, pg_largeobject_metadata m
+                 WHERE m.oid IN (@name@.copies_object(0), @name@.copies_object(1))
+                   AND age((listed & 4294967295)::text::xid) >= age(m.xmin)))
+    OR (SELECT last_value BETWEEN coalesce(made, restart) + 1 AND log_end FROM @name@.copies_since)
     OR EXISTS (SELECT FROM copies WHERE NOT whole)
-    OR EXISTS (SELECT r.pos FROM @name@.tidemark_scratch_receipts r WHERE r.pos > @name@.slot_restart()
+    OR EXISTS (SELECT r.pos FROM @name@.tidemark_scratch_receipts r WHERE r.pos > coalesce(made, restart)
                EXCEPT SELECT pos FROM copies)
   ORDER BY 1;
 END $$;

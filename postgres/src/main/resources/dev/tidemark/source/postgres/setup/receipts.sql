@@ -17,7 +17,7 @@ DECLARE
     sha256(int8send(pg_current_xact_id()::text::bigint) || int8send(bound) || content_hash), 0);
 BEGIN
   IF to_regclass('@name@.tidemark_scratch_receipts') IS NOT NULL THEN
-    INSERT INTO @name@.tidemark_scratch_receipts VALUES (digest, NULL, bound) ON CONFLICT DO NOTHING;
+    INSERT INTO @name@.tidemark_scratch_receipts (pos, bound) VALUES (digest, bound) ON CONFLICT DO NOTHING;
   END IF;
   PERFORM @name@.add_to_ledger(digest, bound);
 END $$;
@@ -42,7 +42,7 @@ END $$;
 -- Removes the receipts that no relay will ask for, and those that a dump has brought from another log.
 CREATE OR REPLACE FUNCTION @name@.trim_receipts() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  DELETE FROM @name@.tidemark_scratch_receipts WHERE pos <> 0 AND coalesce(bound, pos) NOT BETWEEN
+  DELETE FROM @name@.tidemark_scratch_receipts WHERE coalesce(bound, pos) NOT BETWEEN
     (SELECT (restart_lsn - '0/0')::bigint FROM pg_replication_slots WHERE slot_name = '@name@')
     AND (SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint);
   IF to_regclass('@name@.tidemark_scratch_counters') IS NOT NULL THEN
@@ -81,11 +81,11 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 BEGIN
   IF to_regclass('@name@.tidemark_scratch_receipts') IS NULL THEN
     PERFORM @name@.run('CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (
-      pos bigint PRIMARY KEY, ledger oid, bound bigint, copies0 oid, copies1 oid) WITH (vacuum_truncate = false)');
+      pos bigint PRIMARY KEY, bound bigint) WITH (vacuum_truncate = false)');
   ELSIF NOT EXISTS (SELECT FROM pg_attribute
-                    WHERE attrelid = to_regclass('@name@.tidemark_scratch_receipts') AND attname = 'copies1') THEN
-    -- Up to 0.7.0 there were neither digests nor copies.
-    PERFORM @name@.run('ALTER TABLE @name@.tidemark_scratch_receipts ADD IF NOT EXISTS bound bigint, ADD copies0 oid, ADD copies1 oid');
+                    WHERE attrelid = to_regclass('@name@.tidemark_scratch_receipts') AND attname = 'bound') THEN
+    -- Up to 0.7.0 there were no digests, and a row named the ledger.
+    PERFORM @name@.run('ALTER TABLE @name@.tidemark_scratch_receipts DROP IF EXISTS ledger, ADD bound bigint');
   END IF;
   PERFORM @name@.run(format('CREATE OR REPLACE TRIGGER refuse_others BEFORE INSERT OR UPDATE OR DELETE ON %s
                              EXECUTE FUNCTION @name@.refuse_others()', id))
@@ -93,9 +93,6 @@ BEGIN
   WHERE id IS NOT NULL AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = id AND tgname = 'refuse_others');
   PERFORM @name@.make_ledger() WHERE @name@.ledger() IS NULL;
   PERFORM @name@.make_copies_objects() WHERE @name@.copies_object(0) IS NULL OR @name@.copies_object(1) IS NULL;
-  -- vacuumlo removes the large objects that no row names.
-  INSERT INTO @name@.tidemark_scratch_receipts VALUES (0, @name@.ledger(), NULL, @name@.copies_object(0), @name@.copies_object(1))
-  ON CONFLICT (pos) DO UPDATE SET ledger = excluded.ledger, copies0 = excluded.copies0, copies1 = excluded.copies1;
   PERFORM @name@.pack_receipts();
   RETURN @name@.ledger() IS NOT NULL;
 END $$;
