@@ -12,5 +12,7 @@ No report says whether that request had `--emptied`. Our first draft took any do
 
 **Test.** `DebtsTest.aKeylessLaneIsDoubtedFromWhenAnotherOfItsTableAsksForEmptySinksUntilItHasPassedTheMark`. The seed passes at its own commit with only this fix.
 
-**What remains.** Nothing shows the emptying once the other lane is live again, or if this lane is amid its deletes and the other no longer asks.
-With no loss at all, the other lanes go on with their deletes while one asks. The simulated sink is emptied exactly at the mark, so it cannot see those meet an empty table. The manual now says to wait for them.
+**How likely.** Less than we first thought. The coordinator stops a table's other lanes when one asks, and `status` withholds the request until they have stopped (`Ask.awaitsAStop`). Each lane then asks in its own report.
+The simulated operator does not wait for that. A real one would have to go by the progress topic, or the lagging lane would have to be reported with no events, as that of a table that is gone is.
+
+**What remains.** For such an operator, nothing shows the emptying once the other lane is live again, or if this lane is amid its deletes and the other no longer asks.
