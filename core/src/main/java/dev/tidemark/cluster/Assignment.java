@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /**
  * The coordinator's word on who does what. Its size does not depend on the number of nodes.
  *
- * @param mergers the node of each shard, by shard
+ * @param mergers the node of each shard, by shard; empty while a new cluster's nodes are arriving
  * @param readers how many reads each of these nodes may run at once, on one connection each
  * @param readBytesPerSecond times a node's reads, the cap on all of them together; zero for none
  * @param serverBytesPerSecond the same for its reads of each server whose brake is on

@@ -101,6 +101,30 @@ final class Balancer {
     }
   }
 
+  /**
+   * Places the roles anew, in a cluster where none has begun. A cold node then holds nothing up, so
+   * it gets a full share.
+   */
+  void startOver(List<LiveNode> nodes, boolean sourceIsUp) {
+    if (nodes.isEmpty()) {
+      return;
+    }
+    List<LiveNode> takers = preferring(nodes, LiveNode::available);
+    Collections.fill(mergers, NOBODY);
+    addUp();
+    LiveNode relayHolder =
+        takers.stream()
+            .filter(node -> node.id().equals(relay) && !relay.equals(coordinator))
+            .findAny()
+            .orElse(null);
+    placeRelay(relayHolder, takers, sourceIsUp);
+    served.clear();
+    takers.forEach(node -> served.add(node.id()));
+    for (int shard = 0; shard < mergers.size(); shard++) {
+      move(shard, Collections.min(takers, Comparator.comparingInt(node -> load(node.id()))).id());
+    }
+  }
+
   private void measure(List<LiveNode> nodes) {
     for (LiveNode node : nodes) {
       if (node.beat() != null) {

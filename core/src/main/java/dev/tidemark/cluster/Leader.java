@@ -25,6 +25,14 @@ final class Leader {
   /** Long enough for the others to notice too, if the source itself is down. */
   private static final long CUT_OFF_MILLIS = 600;
 
+  /**
+   * A new cluster's shards are given out once no node has arrived for three beats, so that they
+   * need not move again. Setting the source up takes about as long, and goes on meanwhile.
+   */
+  private static final long ARRIVAL_GAP_MILLIS = 3 * Membership.BUSY_BEAT_MILLIS;
+
+  private static final long LONGEST_GATHERING_MILLIS = 3000;
+
   private final String self;
   private final long term;
   private final Quotas quotas;
@@ -35,6 +43,8 @@ final class Leader {
   private final ProbePermit permit = new ProbePermit();
   private final CoordinatorState coordinatorState;
   private final PendingDisconnects pendingDisconnects;
+  private final long gatheringEndsMillis;
+  private boolean gathering;
   private Fitness fittest = Fitness.FIT;
   private long number;
   private long nextClusterStateMillis;
@@ -66,6 +76,8 @@ final class Leader {
     pendingDisconnects = coordinatorState.pendingDisconnects();
     nextClusterStateMillis = nowMillis;
     notLostMillis = nowMillis;
+    gathering = old == null || old.mergers().isEmpty();
+    gatheringEndsMillis = nowMillis + LONGEST_GATHERING_MILLIS;
     livenessTracker.presume(self, 0);
     if (inherited != null) {
       inherit(inherited, nowMillis);
@@ -126,7 +138,7 @@ final class Leader {
     }
     // A new coordinator and a new relay each need the one spare connection. So no relay may start
     // until this coordinator has set the source up and its predecessor's connections are gone.
-    boolean ready = coordinatorState.prepared() && coordinatorState.settled();
+    boolean ready = !gathering && coordinatorState.prepared() && coordinatorState.settled();
     if (nowMillis >= nextClusterStateMillis || ready != announcedReady) {
       announcedReady = ready;
       nextClusterStateMillis = nowMillis + CLUSTER_STATE_MILLIS;
@@ -186,7 +198,14 @@ final class Leader {
     pendingDisconnects.review(nodes, self, sourceIsUp, nowMillis);
     coordinatorState.setReadBytesPerSecond(ReadShares.byServer(nodes));
     List<LiveNode> workers = workers(nodes);
-    balancer.balance(workers, sourceIsUp, nowMillis);
+    if (gathering) {
+      balancer.startOver(workers, sourceIsUp);
+      gathering =
+          livenessTracker.lastArrivalMillis() > nowMillis - ARRIVAL_GAP_MILLIS
+              && nowMillis < gatheringEndsMillis;
+    } else {
+      balancer.balance(workers, sourceIsUp, nowMillis);
+    }
     int limit = Source.readerConnections(coordinatorState.connectionLimit());
     int room = Math.max(0, limit - coordinatorState.borrowedConnections());
     connections.plan(workers, room, sourceIsUp, balancer::load);
@@ -206,9 +225,9 @@ final class Leader {
     Map<String, Long> serverCaps = coordinatorState.brakes();
     serverCaps.replaceAll((server, rate) ->
         ReadShares.perReader(rate, nodes, readers, node -> node.readRate(server)));
+    List<String> mergers = gathering ? List.of() : balancer.mergers();
     Assignment assignment =
-        new Assignment(
-            self, balancer.relay(), balancer.mergers(), readers, capEach, serverCaps, commands);
+        new Assignment(self, balancer.relay(), mergers, readers, capEach, serverCaps, commands);
     livenessTracker.setBusy(assignment.holders());
     return assignment;
   }

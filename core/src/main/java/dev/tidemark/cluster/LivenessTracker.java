@@ -28,6 +28,7 @@ final class LivenessTracker {
   private final RoundTripClock roundTripClock;
   private final Map<String, Entry> alive = new LinkedHashMap<>();
   private final Map<String, Entry> justExpired = new HashMap<>();
+  private long lastArrivalMillis = Long.MAX_VALUE;
 
   /** Times are on the {@link RoundTripClock}. */
   private static final class Entry {
@@ -55,6 +56,7 @@ final class LivenessTracker {
     entry.beat = beat;
     entry.heardMillis = roundTripClock.provenMillis();
     if (previous == null) {
+      lastArrivalMillis = nowMillis;
       return beat.phase() != Phase.RUNNING;
     }
     return beat.phase() != previous.phase()
@@ -128,6 +130,11 @@ final class LivenessTracker {
     });
     nodes.sort(Comparator.comparingLong(LiveNode::silentMillis));
     return nodes;
+  }
+
+  /** When a node's first beat was last heard, on this node's clock; the maximum until one is. */
+  long lastArrivalMillis() {
+    return lastArrivalMillis;
   }
 
   /** When this node last heard its own beat, on its own clock. */

@@ -86,7 +86,9 @@ public final class Membership {
 
   private void obey(ClusterState clusterState, long previousNumber, long nowMillis) {
     boolean wasBusy = busy;
-    busy = !clusterState.assignment().rolesOf(self.id()).isEmpty();
+    Assignment assignment = clusterState.assignment();
+    // A coordinator that has yet to give out the shards is waiting to hear from every node.
+    busy = !assignment.rolesOf(self.id()).isEmpty() || assignment.mergers().isEmpty();
     beatNow |= busy != wasBusy || previousNumber == 0;
     if (nowMillis - lastClusterStateMillis > LEASE_MILLIS + BACKLOG_MILLIS) {
       wokeMillis = nowMillis;

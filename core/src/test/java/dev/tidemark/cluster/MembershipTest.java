@@ -64,6 +64,41 @@ class MembershipTest {
   }
 
   @RepeatedTest(20)
+  void noShardMovesAfterAStartInWhichWarmAndColdNodesArriveOneByOne(RepetitionInfo repetition) {
+    SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 1, QUOTAS);
+    for (int node = 1; node < 8; node++) {
+      cluster.run(node == 1 ? 500 : 300);
+      cluster.add().cold = node % 2 == 0;
+    }
+    cluster.run(2000);
+    cluster.peers.forEach(peer -> peer.cold = false);
+    cluster.run(5000);
+    Assignment last = cluster.assignment();
+    assertThat(cluster.assignments().filter(each -> !each.mergers().isEmpty()))
+        .allMatch(each -> each.mergers().equals(last.mergers()))
+        .allMatch(each -> each.relay().equals(last.relay()));
+    assertThat(last.relay()).isNotEqualTo(last.coordinator());
+    cluster.peers.forEach(peer -> assertThat(last.shardsOf(peer.id)).hasSizeLessThanOrEqualTo(3));
+  }
+
+  @RepeatedTest(20)
+  void aSingleNodeHasAllShardsWithinASecond(RepetitionInfo repetition) {
+    SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 1, QUOTAS);
+    cluster.run(1000);
+    assertThat(cluster.assignment().shardsOf(cluster.peers.getFirst().id)).hasSize(16);
+  }
+
+  @RepeatedTest(5)
+  void nodesThatKeepArrivingDoNotKeepANewClusterFromItsWork(RepetitionInfo repetition) {
+    SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 1, QUOTAS);
+    while (cluster.nowMillis < 4000) {
+      cluster.run(200);
+      cluster.add();
+    }
+    assertThat(cluster.assignment().mergers()).hasSize(16);
+  }
+
+  @RepeatedTest(20)
   void readersFollowALimitThatGoesBySizeAndOutlastTheirCoordinator(RepetitionInfo repetition) {
     Quotas bySize = new Quotas(16, OptionalInt.empty(), 0);
     SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 4, bySize);

@@ -215,11 +215,21 @@ final class SimulatedCluster {
 
   /** The latest cluster state of the highest term. */
   ClusterState clusterState() {
+    return clusterStates().max(Comparator.comparingLong(ClusterState::term)).orElseThrow();
+  }
+
+  /** All that have been published. */
+  Stream<Assignment> assignments() {
+    return clusterStates().map(ClusterState::assignment);
+  }
+
+  /** The latest comes first. */
+  private Stream<ClusterState> clusterStates() {
     return leadLog.reversed().stream()
         .flatMap(message ->
-            message instanceof ClusterState clusterState ? Stream.of(clusterState) : Stream.empty())
-        .max(Comparator.comparingLong(ClusterState::term))
-        .orElseThrow();
+            message instanceof ClusterState clusterState
+                ? Stream.of(clusterState)
+                : Stream.empty());
   }
 
   Assignment assignment() {
