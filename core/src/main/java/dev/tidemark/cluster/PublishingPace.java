@@ -9,10 +9,10 @@ import java.time.Duration;
  */
 public enum PublishingPace {
   NO_WRITERS(0),
-  BESIDE_WRITERS(2),
+  BESIDE_WRITERS(1),
 
   /** Writes take twice as long as usual. */
-  WRITERS_BEHIND(6);
+  WRITERS_BEHIND(3);
 
   /** A step that has waited for a lock has cost the writers no more than any other. */
   private static final Duration LONGEST_STEP = Duration.ofMillis(40);

@@ -27,6 +27,12 @@ public final class Brake {
   private static final long LEAST_RATE = 4 << 20;
   private static final long FIRST_RATE = 8 << 20;
 
+  /**
+   * About what one of the server's cores can send. While many tables start, control periods have
+   * their strain too, and so cannot prove that a higher rate is harmless.
+   */
+  private static final long STARTING_RATE = 96 << 20;
+
   private static final long CONTROL_EVERY_MILLIS = 60_000;
   private static final int LONGEST_CONTROL_ROUNDS = 28;
   private static final long SYNC_GAP_MILLIS = 250;
@@ -67,6 +73,7 @@ public final class Brake {
   private long writersMillis = NEVER;
   private long controlMillis = NEVER;
   private long staleMillis = NEVER;
+  private long startingMillis = NEVER;
   private long relievedMillis = NEVER;
   private long syncMillis = NEVER;
   private long syncBeganMillis = NEVER;
@@ -116,11 +123,13 @@ public final class Brake {
 
   /**
    * Starting thousands of tables loads the source too, and goes on through control periods, so it
-   * would pass for the source's own strain. So the usual is learnt anew once that is over.
+   * would pass for the source's own strain. So the rate grows only to {@link #STARTING_RATE}
+   * meanwhile, and the usual is learnt anew once that is over.
    */
   void makeRoom(long nowMillis) {
     if (besideWriters(nowMillis)) {
       strain.doubtUsual();
+      startingMillis = nowMillis;
       staleMillis = nowMillis + SETTLE_MILLIS;
     }
   }
@@ -196,7 +205,11 @@ public final class Brake {
           isHarmless()
               ? FIRST_GROWTH
               : Math.min(FASTEST_GROWTH, Math.pow(++roundsSinceCut / GROWTH_ROUNDS, 2));
-      allowedRate = Math.min(allowedRate * (1 + growth), Math.max(FIRST_RATE, 2 * peakRate));
+      double most = Math.max(FIRST_RATE, 2 * peakRate);
+      if (nowMillis - startingMillis <= SETTLE_MILLIS) {
+        most = Math.min(most, Math.max(allowedRate, STARTING_RATE));
+      }
+      allowedRate = Math.min(allowedRate * (1 + growth), most);
       if (besideWriters(nowMillis) && nowMillis - holdMillis < HOLD_MILLIS) {
         allowedRate = Math.min(allowedRate, heldRate);
       }

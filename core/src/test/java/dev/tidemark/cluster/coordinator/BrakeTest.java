@@ -72,20 +72,32 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
-  void aSourceWhoseWritesSlowALittleAsItsTablesArePublishedIsReadAtFullSpeed() {
+  void whileTablesStartTheRateGrowsOnlyToWhatOneCoreSendsAndAfterwardsToFullSpeed() {
     writeMillis = _ -> 2;
     rest(10);
     writeMillis = whileStarting(_ -> 2.5);
-    assertThat(mean(copy(30))).isGreaterThan(0.6 * FULL);
+    DoubleSummaryStatistics starting = copy(30).summaryStatistics();
+    assertThat(starting.getMax()).isEqualTo(96);
+    assertThat(starting.getAverage()).isGreaterThan(0.6 * 96);
+    writeMillis = _ -> 2;
+    assertThat(copy(8).max()).hasValue(FULL);
   }
 
   @RepeatedTest(SEEDS)
-  void harmThatTheCopyDoesMeanwhileIsFoundAllTheSame() {
+  void tablesThatStartDuringACopyLeaveItTheRateThatItHasReached() {
+    writeMillis = _ -> 2;
+    copy(30);
+    writeMillis = whileStarting(_ -> 2);
+    assertThat(mean(copy(20))).isGreaterThan(0.8 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void harmThatTheCopyDoesWhileTablesStartIsFound() {
     writeMillis = _ -> 2;
     rest(10);
-    writeMillis = whileStarting(rate -> rate > 100 ? 5 : 2);
+    writeMillis = whileStarting(rate -> rate > 50 ? 5 : 2);
     copy(20);
-    assertThat(share(copy(60), rate -> rate > 100)).isZero();
+    assertThat(share(copy(60), rate -> rate > 50)).isZero();
   }
 
   @RepeatedTest(SEEDS)
@@ -239,12 +251,12 @@ class BrakeTest {
     brake = new Brake("db", strain);
     writeMillis = _ -> 2;
     rest(5);
-    assertThat(brake.publishingPace(nowMillis).restAfter(step)).hasMillis(20);
+    assertThat(brake.publishingPace(nowMillis).restAfter(step)).hasMillis(10);
 
     writeMillis = _ -> 7;
     rest(1);
-    assertThat(brake.publishingPace(nowMillis).restAfter(step)).hasMillis(60);
-    assertThat(brake.publishingPace(nowMillis).restAfter(Duration.ofHours(1))).hasMillis(240);
+    assertThat(brake.publishingPace(nowMillis).restAfter(step)).hasMillis(30);
+    assertThat(brake.publishingPace(nowMillis).restAfter(Duration.ofHours(1))).hasMillis(120);
   }
 
   @RepeatedTest(SEEDS)
