@@ -65,6 +65,18 @@ its `REVOKE` still saw the right on the whole table.
 | Refuse a `REVOKE` beside a prepared `GRANT` | No trigger sees a membership go, and a `REVOKE` should not have to wait. |
 | Search `pg_attribute` at every `GRANT` | That catalog is many times as large as `pg_class`. Only a command that has replaced no row of `pg_class` needs the search. |
 
+## A prepared description that finds a right missing
+
+This is the mirror image. A `REVOKE`, or DDL on a table that lacks a right, is prepared. A `GRANT` commits, and then the older description closes the gate of a readable table.
+A test lost the next row in each of three such orders.
+
+The `GRANT` leaves an open gate, which has no memo, and the relay could not know to keep one: the other transaction may begin after a prepared `GRANT` has logged its last message.
+To keep a memo at every `GRANT` would store a gate for every table. So here the two commits are kept apart (`order_grants`), as those on a schema are.
+The `GRANT` fails while the other is prepared. A `REVOKE` that simply commits never fails, and only its `PREPARE` does, beside a prepared `GRANT`.
+
+Each side has one lock for all tables, as a lock for each could fill the server's table of locks. So a prepared transaction also keeps out such a command on another table.
+At first only a running `xmax` on the table's rows made a `GRANT` wait, but a prepared `ALTER TYPE` describes a table and writes none of them.
+
 The simulator has no prepared transactions, so only the tests below run any of this.
 
 **Tests.** `UnlockedArrivalsIT.aGrantThatComesBackEndsItsGap`, `RegrantsIT` and `LaterCommitsIT.theGapOfARevokeEndsAtTheGrant`.

@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.model.row.Image;
@@ -331,6 +332,49 @@ class RegrantsIT {
     aside(grantFirst ? entry : grant);
 
     run("COMMIT", "INSERT INTO closed.t VALUES (1)");
+
+    assertThat(inserted()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT 1 | REVOKE SELECT ON s.t FROM @ | GRANT SELECT (n, note, secret) ON s.t TO @
+          REVOKE USAGE ON SCHEMA s FROM @ | ALTER TABLE s.t RENAME note TO m | GRANT USAGE ON SCHEMA s TO @
+          CREATE TYPE mood AS ENUM (); ALTER TABLE s.t ADD m mood; REVOKE SELECT ON s.t FROM @ | ALTER TYPE mood ADD VALUE 'glad' | GRANT SELECT ON s.t TO @
+          """)
+  void aGrantCommitsOnlyAfterAPreparedTransactionThatFoundTheRightMissing(
+      String before, String prepared, String grant) {
+    run(before, "BEGIN", prepared, "PREPARE TRANSACTION 'grant'");
+
+    Throwable refusal = catchThrowable(() -> run(grant));
+    run("COMMIT PREPARED 'grant'", refusal == null ? "SELECT 1" : grant, insert(1));
+
+    assertThat(inserted()).containsExactly("1");
+    assertThat(refusal).hasMessageContainingAll("yet to commit", "Try again");
+  }
+
+  @Test
+  void aRevokeIsNotPreparedBesideAPreparedGrantOnItsTable() {
+    run("BEGIN", "GRANT SELECT (n, note, secret) ON s.t TO @", "PREPARE TRANSACTION 'grant'");
+    run("BEGIN", "REVOKE SELECT ON s.t FROM @");
+
+    assertThatThrownBy(() -> run("PREPARE TRANSACTION 'revoke'", "ROLLBACK PREPARED 'revoke'"))
+        .hasMessageContainingAll("yet to commit", "Try again");
+    run("COMMIT PREPARED 'grant'", insert(1));
+
+    assertThat(inserted()).containsExactly("1");
+  }
+
+  @Test
+  void aPreparedRevokeDoesNotHoldUpAGrantToAnotherRole() {
+    run("REVOKE SELECT ON s.t FROM @", "CREATE TABLE s.u (n int)", "GRANT SELECT ON s.u TO @");
+    run("BEGIN", "REVOKE SELECT ON s.u FROM @", "PREPARE TRANSACTION 'grant'");
+
+    run("GRANT SELECT ON s.t TO pg_monitor", "COMMIT PREPARED 'grant'");
+    run("GRANT SELECT ON s.t TO @", insert(1));
 
     assertThat(inserted()).containsExactly("1");
   }

@@ -24,6 +24,7 @@ BEGIN
   WHEN 'announce regrants', 'announce latecomers' THEN
     BEGIN
       IF task = 'announce regrants' THEN
+        PERFORM @name@.order_grants(true, some_ids) WHERE some_ids <> '{}';
         PERFORM @name@.latest('@name@.announce_regrants(%L)', ids::text);
       ELSE
         PERFORM @name@.take_turn(id, true) FROM unnest(ids) id;

@@ -34,6 +34,8 @@ END $$;
 -- RESET ALL empties the notes, so they may spare a second look, but never the first.
 CREATE OR REPLACE FUNCTION @name@.announce_deferred(catalog oid, id oid) RETURNS void
 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  tables oid[];
 BEGIN
   IF catalog = 'pg_class'::regclass THEN
     PERFORM @name@.follow_schema(id);
@@ -41,7 +43,9 @@ BEGIN
     PERFORM @name@.announce(@name@.followed(@name@.dependants(catalog, ARRAY[id], NULL)), 'DEFINITION');
   ELSE
     IF @name@.take_notes('judged') = '{}' THEN
-      PERFORM @name@.announce(@name@.followed(@name@.take_notes('ungranted') || @name@.narrowed()), 'GRANTS');
+      tables := @name@.followed(@name@.take_notes('ungranted') || @name@.narrowed());
+      PERFORM @name@.order_grants(false, tables) WHERE tables <> '{}';
+      PERFORM @name@.latest('@name@.announce(%L, %L)', tables::text, 'GRANTS') WHERE tables <> '{}';
     END IF;
     PERFORM @name@.note('judged', '{1}');
   END IF;

@@ -172,6 +172,44 @@ BEGIN
   WHERE @name@.has_secret();
 END $$;
 
+-- A description that finds a right missing closes its table at its commit, so no GRANT may commit in between.
+-- Each of the two sides marks its commit by a shared lock, and then waits for the other side's. A GRANT fails if
+-- that stays. The other side fails only if it is being prepared, as it otherwise commits first.
+CREATE OR REPLACE FUNCTION @name@.order_grants(granting boolean, relations oid[]) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+DECLARE
+  insists CONSTANT boolean := granting OR concat(current_query()) ~* '\mprepare\M';
+  side CONSTANT int := granting::int;
+  waits boolean;
+BEGIN
+  BEGIN
+    PERFORM pg_advisory_xact_lock_shared(~@name@.plan_key(side));
+  EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+    -- Any user can take an advisory lock.
+    NULL;
+  END;
+  waits := CASE WHEN EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()) THEN insists
+                ELSE @name@.latest('@name@.contested(%L)', relations::text) <> '{}' END;
+  IF waits THEN
+    BEGIN
+      PERFORM pg_advisory_xact_lock(~@name@.plan_key(1 - side));
+      -- Only a rollback gives the lock up.
+      RAISE no_data_found;
+    EXCEPTION WHEN no_data_found THEN
+      NULL;
+    WHEN lock_not_available OR deadlock_detected THEN
+      IF insists THEN
+        RAISE object_in_use USING HINT = 'Try again once that has ended.', MESSAGE = format(
+          'Tidemark cannot follow this command while a transaction that has %s has yet to commit',
+          CASE WHEN granting THEN 'changed a table which Tidemark''s role may not read whole'
+               ELSE 'given Tidemark''s role a right' END);
+      END IF;
+    END;
+    -- As in take_turn().
+    EXECUTE 'SELECT FROM pg_namespace LIMIT 0';
+  END IF;
+END $$;
+
 -- A table stays published when the role loses a right on it, so the log has its rows when that comes back.
 -- It is described at once for the transaction's own rows, and at the commit in case that is outdated by then.
 CREATE OR REPLACE FUNCTION @name@.follow_regrants() RETURNS void LANGUAGE plpgsql STABLE AS $$
@@ -180,9 +218,10 @@ DECLARE
   tables oid[];
   schemas oid[];
   members oid[];
+  listed oid[];
 BEGIN
-  SELECT * INTO tables, schemas FROM @name@.newly_listed(reader);
-  tables := ARRAY(SELECT unnest(tables || @name@.widened(reader)) EXCEPT SELECT unnest(@name@.notes('readable')));
+  SELECT * INTO listed, schemas FROM @name@.newly_listed(reader);
+  tables := ARRAY(SELECT unnest(listed || @name@.widened(reader)) EXCEPT SELECT unnest(@name@.notes('readable')));
   IF schemas <> '{}' THEN
     members := @name@.latest('@name@.tables_in(%L, %L)', 'pg_namespace', schemas::text);
     tables := tables || members;
@@ -190,7 +229,8 @@ BEGIN
   END IF;
   IF tables <> '{}' THEN
     tables := @name@.latest('@name@.granted_here(@name@.followed(%L))', tables::text);
-    PERFORM @name@.latest('@name@.announce_regrants(%L)', tables::text), @name@.at_commit('announce regrants', tables)
+    PERFORM @name@.latest('@name@.announce_regrants(%L)', tables::text),
+      @name@.at_commit('announce regrants', tables, ARRAY(SELECT unnest(listed || members) INTERSECT SELECT unnest(tables)))
     WHERE tables <> '{}';
   END IF;
 END $$;
