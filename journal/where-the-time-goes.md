@@ -8,6 +8,7 @@ One machine cannot show what replication over a network allows, so these need ma
 2. **What binds after each large change?** A quarter of the machines answers that, until they give a quarter of the target. Then the whole is run again.
 3. **Does the copy return to its rate within 10 s** when a node and a broker are killed at its peak, and is the output exact?
 4. **What do those machines give if none is starved by its host?** That takes a quarter more machines for a minute, of which those with the most stolen CPU are given back before the run.
+5. **What does the copy reach from PostgreSQL with standbys, beside writers, and what does it cost them?** On one machine the servers, the brokers and the nodes take each other's cores, so the writers' latency there says little. The target of 600 MB/s needs about 18 brokers.
 
 The customer's 30 TB do not fit: each machine has 24 GB of disk free. The largest size that does is 400 GB, on 48 brokers.
 
