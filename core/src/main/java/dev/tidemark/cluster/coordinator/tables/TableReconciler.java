@@ -40,7 +40,11 @@ public final class TableReconciler implements AutoCloseable {
   /** Each batch waits for four replicated writes to the catalog, and a dozen reads of it. */
   private static final int BATCH_TABLES = 500;
 
-  /** Of many tables, so many of the largest are started before any other is looked at. */
+  /**
+   * Of many tables, the first look starts so many of the largest, and each later look four times as
+   * many. A large table that is not due at first, as one of its shards has yet to report, then need
+   * not wait for thousands of small ones. See journal/bugs/largest-table-started-last.md.
+   */
   private static final int FIRST_TABLES = 25;
 
   /** A look goes through every table, so with thousands it comes less often than the steps. */
@@ -74,6 +78,7 @@ public final class TableReconciler implements AutoCloseable {
   private boolean evolves;
   private long nextListMillis = Long.MIN_VALUE;
   private long nextLookMillis = Long.MIN_VALUE;
+  private int tablesOfNextLook = FIRST_TABLES;
 
   /** The source must have been set up. */
   public TableReconciler(
@@ -369,14 +374,13 @@ public final class TableReconciler implements AutoCloseable {
     if (pendingTables.isEmpty() || binding.isEmpty() || binding.get().history().isNew()) {
       return;
     }
-    int to = pendingTables.size() > BATCH_TABLES ? FIRST_TABLES : BATCH_TABLES;
-    for (int from = 0; from < pendingTables.size(); from = to, to += BATCH_TABLES) {
-      List<PendingTable> batch = pendingTables.subList(from, Math.min(pendingTables.size(), to));
+    int pending = pendingTables.size();
+    int count = pending > BATCH_TABLES ? Math.min(pending, tablesOfNextLook) : pending;
+    tablesOfNextLook = count < pending ? 4 * count : FIRST_TABLES;
+    for (int from = 0; from < count; from += BATCH_TABLES) {
+      List<PendingTable> batch = pendingTables.subList(from, Math.min(count, from + BATCH_TABLES));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
       decisionWriter.file(choose(batch, sight, binding.get(), rest), nowMillis);
-      if (from == 0) {
-        decisionWriter.finish(nowMillis);
-      }
     }
     decisionWriter.finish(nowMillis);
   }

@@ -240,8 +240,29 @@ class TableReconcilerTest {
     for (int table = 1; table <= 600; table++) {
       world.create("t" + table, table);
     }
-    keeper.step(nowMillis += 1000, _ -> waits[0]++);
+    for (int look = 0; look < 3; look++) {
+      keeper.step(nowMillis += 1000, _ -> waits[0]++);
+    }
     assertThat(waits[0]).as("between any two tables of a batch, of three").isEqualTo(597);
+  }
+
+  @Test
+  void aLargeTableWhoseShardsReportLateStartsBeforeMostSmallOnes() {
+    for (int table = 1; table <= 2000; table++) {
+      world.create("t" + table, table);
+    }
+    TableName giant = world.create("giant", 10_000_000_000L);
+    keeper = keeper("[tables.'public.giant']\npartitions = 4");
+
+    // No shard has reported yet, so a table of several partitions cannot start in this look.
+    step();
+    List<Mark.ForTable> marks = new ArrayList<>(world.merge());
+    assertThat(marks).map(mark -> mark.placement().table()).isNotEmpty().doesNotContain(giant);
+    marks.addAll(settle());
+
+    List<TableName> started = marks.stream().map(mark -> mark.placement().table()).toList();
+    assertThat(started).hasSize(2001).doesNotHaveDuplicates();
+    assertThat(started.indexOf(giant)).isLessThan(100);
   }
 
   @Test
