@@ -81,7 +81,7 @@ class RewritesIT {
 
     assertThat(database.alterations(shape).getLast().imagesChanged()).isEqualTo(rewritten);
     String strays =
-        "SELECT count(*) FROM pg_largeobject_metadata WHERE oid NOT IN (@name@.ledger(), @name@.copies_object(0), @name@.copies_object(1))";
+        "SELECT count(*) FROM pg_largeobject_metadata WHERE (oid IN (@name@.ledger(), @name@.copies_object(0), @name@.copies_object(1))) IS NOT TRUE";
     assertThat(database.query(Names.of(database.name).sql(strays))).isEqualTo("0");
   }
 
