@@ -54,7 +54,7 @@ record JobContext(
 
   /** The limits for the chunks that this task offers. */
   Limits chunkLimits() {
-    return limits.dividedAmong(Set.copyOf(placement().shards()).size(), leftBytes());
+    return limits.dividedAmong(Set.copyOf(placement().shards()).size());
   }
 
   long generation() {

@@ -25,9 +25,6 @@ public record Limits(
   /** Below this, the marks around a chunk cost more than its rows. */
   private static final long SMALL_CHUNK_BYTES = 256 << 10;
 
-  /** Chunks shrink again toward a table's end, so that its readers finish together. */
-  private static final int CHUNKS_LEFT = 16;
-
   /** Enough for one chunk to be read while another is staged. */
   private static final int ROOMY_CHUNKS = 10;
 
@@ -57,10 +54,11 @@ public record Limits(
 
   /**
    * For a chunk that is divided among this many shards. Each of them pays for its marks and for a
-   * staged record, so the chunk grows with their number, as far as memory allows.
+   * staged record, so the chunk grows with their number, as far as memory allows. It keeps that size
+   * to the table's end: a planner allows a number of chunks in a round, however small they are.
    */
-  Limits dividedAmong(int shards, long leftBytes) {
-    long most = Math.min(leftBytes / CHUNKS_LEFT, budgetBytes / ROOMY_CHUNKS);
+  Limits dividedAmong(int shards) {
+    long most = budgetBytes / ROOMY_CHUNKS;
     long bytes = Math.clamp(most, chunkBytes, chunkBytes * Math.min(shards, Task.MOST_WIDENING));
     return new Limits(bytes, largestChunkBytes, budgetBytes, spillDirectory, partBytes);
   }

@@ -10,25 +10,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LimitsTest {
   @ParameterizedTest
   @CsvSource({
-    "1, 9000, 900, 900, 4",
-    "2, 9000, 900, 900, 8",
-    "64, 9000, 900, 900, 16",
-    "8, 160, 900, 900, 10",
-    "8, 0, 900, 900, 4",
-    "8, 9000, 6, 900, 6",
-    "8, 9000, 1, 900, 1",
-    "8, 9000, 900, 70, 7",
-    "8, 9000, 900, 16, 4"
+    "1, 900, 900, 4",
+    "2, 900, 900, 8",
+    "64, 900, 900, 16",
+    "8, 6, 900, 6",
+    "8, 1, 900, 1",
+    "8, 900, 70, 7",
+    "8, 900, 16, 4"
   })
-  void aChunkGrowsWithItsShardsAsFarAsTheTableKafkaAndMemoryAllow(
-      int shards, long left, long largest, long budget, long expected) {
+  void aChunkGrowsWithItsShardsAsFarAsKafkaAndMemoryAllow(
+      int shards, long largest, long budget, long expected) {
     Limits limits = new Limits(4, largest, budget, Path.of("unused"));
-    assertThat(limits.dividedAmong(shards, left).chunkBytes()).isEqualTo(expected);
+    assertThat(limits.dividedAmong(shards).chunkBytes()).isEqualTo(expected);
   }
 
   @Test
   void aPartOfIdenticalRowsHasEightConfiguredChunksThoughMemoryAndKafkaAllowOnlySmallerOnes() {
     Limits limits = new Limits(4 << 20, 1 << 20, 8 << 20, Path.of("unused"));
-    assertThat(limits.sharedBy(8).dividedAmong(2, 1 << 30).partBytes()).isEqualTo(32 << 20);
+    assertThat(limits.sharedBy(8).dividedAmong(2).partBytes()).isEqualTo(32 << 20);
   }
 }
