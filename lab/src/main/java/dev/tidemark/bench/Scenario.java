@@ -49,7 +49,7 @@ public record Scenario(String name, Map<String, String> settings) {
           + " tidewater_rows=400000 rate=0 changes=2000000 seconds=15 format=json topics=per-table"
           + " partitions=0 nodes=1 node_cores=0 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=zstd brokers=1"
           + " stock=off fetchers=1 shards=0 consumers=4 huge=0 command=verify wear=none sizes=even"
-          + " round_trip_ms=0 slow_broker_ms=0";
+          + " round_trip_ms=0 slow_broker_ms=0 slow_broker_mb=0";
 
   private static final String TIDEWATER = "tidewater_tables=4000";
   private static final String STOCK_BROKERS = "tables=1 rows=20000000 brokers=3 stock=on ";
@@ -152,7 +152,9 @@ public record Scenario(String name, Map<String, String> settings) {
 
   Network network() {
     return new Network(
-        Duration.ofMillis(number("round_trip_ms")), Duration.ofMillis(number("slow_broker_ms")));
+        Duration.ofMillis(number("round_trip_ms")),
+        Duration.ofMillis(number("slow_broker_ms")),
+        1_000_000L * number("slow_broker_mb"));
   }
 
   String text(String key) {
@@ -218,7 +220,7 @@ public record Scenario(String name, Map<String, String> settings) {
     require(text("stock").matches("on|off"), "stock must be on or off");
     require(
         network().equals(Network.LOOPBACK) || number("brokers") > 1,
-        "round_trip_ms and slow_broker_ms need brokers above 1");
+        "round_trip_ms, slow_broker_ms and slow_broker_mb need brokers above 1");
     command();
     int big = bigTables("").size();
     int small = tidewaterTables("").size();

@@ -29,6 +29,12 @@ final class DelayProxy implements AutoCloseable {
 
   private static final int READ_BYTES = 256 << 10;
 
+  /** So much of one connection passes a narrow link before the next has its turn. */
+  private static final int TURN_BYTES = 16 << 10;
+
+  /** What a connection passes through, to the server and back. */
+  record Link(Duration roundTrip, Bandwidth there, Bandwidth back) {}
+
   /** No bytes stand for the end of the stream. */
   private record Packet(Slice bytes, long dueNanos) {}
 
@@ -38,15 +44,13 @@ final class DelayProxy implements AutoCloseable {
 
   private final ServerSocket server;
   private final InetSocketAddress target;
-  private final Function<byte[], Duration> roundTrip;
+  private final Function<byte[], Link> links;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
-  /**
-   * {@code roundTrip} is given the first bytes that a client sends, and holds for its connection.
-   */
-  DelayProxy(int port, InetSocketAddress target, Function<byte[], Duration> roundTrip) {
+  /** {@code links} is given the first bytes that a client sends on a connection. */
+  DelayProxy(int port, InetSocketAddress target, Function<byte[], Link> links) {
     this.target = target;
-    this.roundTrip = roundTrip;
+    this.links = links;
     try {
       server = new ServerSocket(port, 1024, InetAddress.getLoopbackAddress());
     } catch (IOException e) {
@@ -81,9 +85,11 @@ final class DelayProxy implements AutoCloseable {
       client.setTcpNoDelay(true);
       peer.setTcpNoDelay(true);
       byte[] first = read(client.getInputStream(), new byte[READ_BYTES]);
-      long delayNanos = roundTrip.apply(first).toNanos() / 2;
-      start(() -> forward(peer, client, read(peer.getInputStream(), new byte[1]), delayNanos));
-      forward(client, peer, first, delayNanos);
+      Link link = links.apply(first);
+      long delayNanos = link.roundTrip().toNanos() / 2;
+      start(() ->
+          forward(peer, client, read(peer.getInputStream(), new byte[1]), delayNanos, link.back()));
+      forward(client, peer, first, delayNanos, link.there());
     } finally {
       sockets.remove(client);
       sockets.remove(peer);
@@ -91,7 +97,8 @@ final class DelayProxy implements AutoCloseable {
   }
 
   /** Returns once the stream has ended, and closes both sockets. */
-  private static void forward(Socket from, Socket to, byte[] first, long delayNanos)
+  private static void forward(
+      Socket from, Socket to, byte[] first, long delayNanos, Bandwidth bandwidth)
       throws IOException, InterruptedException {
     BlockingQueue<Packet> packets = new LinkedBlockingQueue<>();
     Semaphore window = new Semaphore(WINDOW_BYTES);
@@ -112,14 +119,23 @@ final class DelayProxy implements AutoCloseable {
     try (from;
         to) {
       for (Packet next = packets.take(); next.bytes().length() > 0; next = packets.take()) {
-        while (next.dueNanos() - System.nanoTime() > 0) {
-          LockSupport.parkNanos(next.dueNanos() - System.nanoTime());
+        sleepUntil(next.dueNanos());
+        for (int left = next.bytes().length();
+            bandwidth.isLimited() && left > 0;
+            left -= TURN_BYTES) {
+          sleepUntil(bandwidth.take(Math.min(left, TURN_BYTES), System.nanoTime()));
         }
         to.getOutputStream().write(next.bytes().array());
         window.release(next.bytes().length());
       }
     } finally {
       receiver.interrupt();
+    }
+  }
+
+  private static void sleepUntil(long nanos) {
+    while (nanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(nanos - System.nanoTime());
     }
   }
 

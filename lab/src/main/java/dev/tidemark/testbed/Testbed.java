@@ -72,17 +72,17 @@ public final class Testbed implements AutoCloseable {
     replicate(brokers, overrides, Network.LOOPBACK);
   }
 
-  /** The same, with each broker behind a proxy if the network has any delay. */
+  /** The same, with each broker behind a proxy if the network has any delay or limit. */
   public void replicate(int brokers, Map<String, String> overrides, Network network) {
     List<InetSocketAddress> addresses = Broker.freeAddresses(brokers);
+    var links = network.newLinks();
     IntFunction<Map<String, String>> settings =
         index -> {
           Map<String, String> own = new HashMap<>(overrides);
           if (!network.equals(Network.LOOPBACK)) {
             int port = Ports.free();
             undo(
-                new DelayProxy(
-                        port, addresses.get(index), first -> network.roundTripTo(index, first))
+                new DelayProxy(port, addresses.get(index), first -> links.apply(index, first))
                     ::close);
             own.put("advertised.listeners", "CLIENT://127.0.0.1:" + port);
           }

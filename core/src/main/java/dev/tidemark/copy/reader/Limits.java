@@ -54,8 +54,9 @@ public record Limits(
 
   /**
    * For a chunk that is divided among this many shards. Each of them pays for its marks and for a
-   * staged record, so the chunk grows with their number, as far as memory allows. It keeps that size
-   * to the table's end: a planner allows a number of chunks in a round, however small they are.
+   * staged record, so the chunk grows with their number, as far as memory allows. It keeps that
+   * size to the table's end: a planner allows a number of chunks in a round, however small they
+   * are.
    */
   Limits dividedAmong(int shards) {
     long most = budgetBytes / ROOMY_CHUNKS;
