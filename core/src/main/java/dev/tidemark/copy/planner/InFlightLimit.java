@@ -37,7 +37,10 @@ final class InFlightLimit {
 
   private static final double COUNTED_LAG_MILLIS = 1000;
 
+  /** The allowance grows by this in a round, or in each second of a longer one. */
   private static final double LARGEST_FACTOR = 2;
+
+  private static final double LARGEST_FACTOR_OF_LONG_ROUND = 4;
 
   /** An outage makes a whole round wait, and two rounds must undo what that takes. */
   private static final double SMALLEST_FACTOR = 0.25;
@@ -178,8 +181,21 @@ final class InFlightLimit {
     if (room < 1 || chunks < fewest) {
       // Shards that all take the same room at once overshoot it together.
       factor = Math.sqrt(factor);
+    } else {
+      factor = Math.max(factor, factorOfLongRound(usualMillis, aimMillis));
     }
     chunks = Math.max(chunks, Math.min(step(chunks, factor), factor * among));
+  }
+
+  /**
+   * Doubling in rounds of seconds takes as long as many a whole copy. Most of such a round is the
+   * commits' fixed steps, so the factor is that by which the rest of the wait can grow.
+   */
+  private double factorOfLongRound(double usualMillis, double aimMillis) {
+    double fixedMillis = Way.fixedMillis(usualMillis, commitMillis);
+    return Math.min(
+        (aimMillis - fixedMillis) / (usualMillis - fixedMillis),
+        Math.min(Math.pow(LARGEST_FACTOR, usualMillis / 1000), LARGEST_FACTOR_OF_LONG_ROUND));
   }
 
   private void shrink(double ratio, double among) {

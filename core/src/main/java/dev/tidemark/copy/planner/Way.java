@@ -14,6 +14,12 @@ final class Way {
    */
   private static final int WAY_IN_COMMITS = 5;
 
+  /** In the same units, about the least wait that was measured. */
+  private static final int FIXED_IN_COMMITS = 3;
+
+  /** Some of any wait is for the chunk's bytes. */
+  private static final double MOST_FIXED = 0.75;
+
   /** Waits vary, so a smaller cut than to this part would not show what it has relieved. */
   private static final double TELLING_CUT = 0.7;
 
@@ -50,6 +56,11 @@ final class Way {
       peakMillis = recentMillis;
       peakChunks = recentChunks;
     }
+  }
+
+  /** The part of this wait that more chunks would hardly lengthen. */
+  static double fixedMillis(double waitedMillis, long commitMillis) {
+    return Math.min((double) FIXED_IN_COMMITS * commitMillis, MOST_FIXED * waitedMillis);
   }
 
   /** How many have been added. */

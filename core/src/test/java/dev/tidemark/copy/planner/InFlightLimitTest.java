@@ -66,6 +66,29 @@ class InFlightLimitTest {
   }
 
   @Test
+  void aLongRoundOfMostlyFixedStepsTriplesTheAllowance() {
+    assertThat(allowanceAfterARoundOfFour(2_200, 550)).isGreaterThanOrEqualTo(12);
+  }
+
+  @Test
+  void aLongRoundThatQuickCommitsDoNotExplainAtMostDoublesTheAllowance() {
+    assertThat(allowanceAfterARoundOfFour(2_200, 100)).isBetween(5, 8);
+  }
+
+  @Test
+  void shardsThatGrowTogetherIntoAKafkaThatIsFullKeepTheLagUnderFiveSeconds() {
+    for (int chunksPerSecond = 10; chunksPerSecond <= 60; chunksPerSecond += 5) {
+      for (int wayMillis = 1_300; wayMillis <= 2_900; wayMillis += 400) {
+        SharedKafka kafka = new SharedKafka(chunksPerSecond, wayMillis);
+        for (int shard = 0; shard < 5; shard++) {
+          kafka.add(limit(DEFAULT_LAG_MILLIS));
+        }
+        assertThat(kafka.run(40).worstWaitMillis()).isLessThan(5_000);
+      }
+    }
+  }
+
+  @Test
   void waitsThatScatterAroundALongWayDoNotStallTheGrowth() {
     InFlightLimit pace = limit(DEFAULT_LAG_MILLIS);
     pace.setCommitMillis(500);
@@ -297,6 +320,18 @@ class InFlightLimitTest {
       pace.merged(6_000);
       assertThat(pace.takeRestMillis()).isZero();
     }
+  }
+
+  private static int allowanceAfterARoundOfFour(long waitMillis, long commitMillis) {
+    InFlightLimit pace = limit(DEFAULT_LAG_MILLIS);
+    pace.setWidth(16);
+    pace.setCommitMillis(commitMillis);
+    pace.setUsed(pace.chunks(MOST));
+    pace.setTime(waitMillis);
+    for (int chunk = 0; chunk < 4; chunk++) {
+      pace.merged(waitMillis);
+    }
+    return pace.chunks(MOST);
   }
 
   private static SharedKafka manyShards() {
