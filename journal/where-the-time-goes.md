@@ -126,10 +126,45 @@ and the rate was above 400 again 13 s after the kill. Both miss the targets for 
   No pacing can mend that. It takes moving replicas off that broker, or shares that are not equal, which a hash of the key does not allow.
 - **Below that, lag binds.** A commit is six replicated writes in a row. At 150 to 200 ms each on a starved broker, two commits use up most of the 3.4 s that the pacing aims for. More allowed lag bought about a quarter.
 - **On sound machines, bytes bind.** A row enters the brokers as 510 bytes, a third of them for staging. Twelve brokers of 4 cores carried 400 MB/s while two thirds busy, so 2.1 GB/s would take about 64. That was not shown.
-- **The start** still gives all shards to the coordinator's own node, and spreads them a second later, so each is taken over two or three times. First rows came after 11 to 24 s.
+- **The start** gave all shards to the coordinator's own node, and spread them a second later, so each was taken over two or three times. First rows came after 11 to 24 s. The first assignment now waits for the nodes, which was not run at this size.
 
 The next steps would be, in order: staging that may use any broker, and so avoids the slow ones; a balancer that knows a node's speed; and advice to move a slow broker's replicas.
-The copy from PostgreSQL with standbys was not run again.
+
+## From PostgreSQL with standbys
+
+PostgreSQL 18 and each of its four standbys had 8 cores. There were 12 nodes and 18 tuned brokers of 4 cores, and the writers had a machine of their own. `load --rows 50000000` made 4,003 tables with 54 million rows, 11 GB on disk, which fitted in memory.
+A database so small gets 16 connections by default, so `shards = 32` and `max_connections = 46` stood in for a large one. Each column is one run on the same machines, and the brokers were cold only in the first.
+
+| | dabc25fd | dabc25fd with longer waits for locks | 5df752be, with [the fix](bugs/largest-table-started-last.md) |
+|---|---|---|---|
+| **Time** | 156 s | 160 s | **102 s, or 110 MB/s** |
+| The limit: `check` forecast 900 MB/s for these brokers | 12 s | 12 s | 12 s |
+| Best 10 s, MB/s | 210 | 264 | 295 |
+| First rows | 19 s | 17 s | 13 s |
+| The largest table started, and was live | 119, 155 s | 137, 159 s | 10, 49 s |
+| Shards with all their tables live: half, 90%, last | 119, 156, 156 s | 138, 159, 160 s | 101, 102, 102 s |
+| A commit: typical, slowest 1% | 335, 1,540 ms | 129, 490 ms | 277, 1,270 ms |
+| A snapshot on a standby | 172, 2,730 ms | 189, 540 ms | 107, 590 ms |
+| Reading a chunk | 50, 370 ms | 37, 335 ms | 55, 590 ms |
+| Seconds with lag over 5 s, and the worst | 3, and 7.7 s | 0, and 3.3 s | **13, and 10.4 s** |
+| Nodes, from 15 to 95 s: computing, network, stolen, idle | 24, 5, 23, 48% | 25, 7, 19, 49% | 26, 5, 20, 48% |
+| Brokers | 28, 8, 16, 48% | 16, 11, 17, 56% | 18, 10, 22, 49% |
+| Standbys: busy, disk, stolen, idle | 24, 4, 13, 59% | 13, 1, 7, 79% | 18, 2, 13, 67% |
+| The primary | 44, 7, 15, 35% | 31, 1, 54, 15% | 35, 2, 32, 32% |
+| Writes/s: asked for, and made during the copy | 30,000, and 600 to 22,000 | 10,000, and 700 to 7,000 | 10,000, and 3,800 to 5,900 |
+| `verify` | All 4,003 tables exact | Five large or hard ones exact | The same five exact |
+
+**The target of 600 MB/s is missed.** The runs differ in their write rates and in what the hosts stole, so only the order in which tables started can be put down to the fix.
+
+- **Why the last were last: waiting for the coordinator.** In the third run nine tenths of the rows were out after 54 s. The rest of the time went to publishing small tables, at 30 to 100 a second, with rests for the writers. That cost is fixed, so it would not show in 30 TB, and 11 GB cannot show the steady rate.
+- **A snapshot on a standby takes two to five times as long as the read that it serves.** It writes a stamp on the primary and waits for the standby to replay it. Chunks of so small a database are small, so this too shrinks with size.
+- **This says nothing of the harm to writers.** They were behind their schedule before the nodes started, in every run: each statement crossed the network, and the primary's host stole up to half of its time.
+- **The standbys' disks read less than they sent** (0.5 to 0.7 times), with the data in memory. The threefold of 0.6.0 came from standbys with less memory than data, and was not reproduced or explained.
+- The worst lag was on two shards, in the first 35 s. Some nodes and brokers had half of their time stolen then, but I did not trace it to them.
+- **`verify` of all tables took 460 s,** one table after another, with several round trips for each. That is an open bug.
+- A fourth run never started, as I had set the database up with an older build's script. All four cost 126 core-hours.
+
+They were made before the copy was [held to 96 MiB/s](publishing-beside-writers.md) while tables start beside writers.
 
 ## The collector
 

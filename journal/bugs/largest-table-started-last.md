@@ -1,6 +1,6 @@
 # The largest table started last
 
-In two copies of 4,003 tables from PostgreSQL on 36 machines, the largest table began after 113 and 138 s, when all but one or two others were live. The copy then took a fifth longer than it had to.
+In two copies of 4,003 tables from PostgreSQL on 36 machines, the largest table began after 119 and 137 s, when nearly all others were live. It then took another 36 and 22 s by itself.
 
 **My first guess was wrong.** Autovacuum was at work on that table in the first run, and the publication waits only 2 s for locks. I changed that wait, and the second run, with no vacuum there, went the same way. The change was dropped.
 
