@@ -14,7 +14,7 @@ A shard's planner still limits the chunks between their read and their commit in
 2. **What a cut does not relieve is way too.** A slow journal, or a slow shard of a wide table, shows in no commit of the planner's shard. If the allowance falls by three tenths and the wait by less than one, the two waits give a line, and its value at no chunks is the way.
 3. **The aim is the way plus `added_lag_ms`, and at most 3.4 s** by default. Other shards' queues look like way, so only a ceiling keeps them from building on each other.
 4. **The allowance moves to n times the aim over the wait,** where n is what was on its way beside that chunk. A wait grows at most in proportion to n, so that step cannot overshoot. A spike costs only its proportion, and an outage at most three quarters.
-5. **Well below the aim it grows faster,** as on a long way that ratio is small. It doubles at most, and never takes a step that could bring the wait above four thirds of the aim.
+5. **Well below the aim it grows faster,** as on a long way that ratio is small. It doubles at most, and never takes a step that could bring the wait above four thirds of the aim. [A round of seconds](#the-start-and-the-end) may take a larger one.
 6. **Below one chunk it is a share of the time,** down to 512 KB in a round. That replaces the separate rule for rests.
 7. **A sender counts an encoded batch at its compressed size.** At half of its room the planner begins no reads. The other half is for chunks that have been begun and for live changes, so the merger seldom has to wait.
 8. **A survey and an empty read do not count** once they have finished. They filled a table's first round, which takes 3 s beside 4,000 topics.
@@ -86,7 +86,26 @@ All finished runs were exact. A time limit ended the second while it deleted its
 
 The old build's lag was 2 to 3 s, which is over its aim of 2.2. At its rate the copy would have taken about ten minutes.
 
-**The target for a slow broker, 70% of the rate without it, was not measured on 32 cores.** The 8 cores above gave 85% once under way, but they also held the run without it back. The rise at the start would lower that.
+The 8 cores above gave 85% beside a slow broker, but they also held the run without it back. [On 32 cores it is far less.](slow-brokers.md)
+
+## The start and the end
+A trace of the planner's allowance, its tasks and their waits showed the causes of both.
+
+**The end.** A wide table's chunks shrank from 16 MB to 4 over its last 256 MB, so that its readers would finish together. The allowance counts chunks, so the bytes in a round fell to a quarter, and that part took several rounds of 3 s.
+The rule is deleted. It could save a part of one read, and a survey cuts a table into 16 regions or more anyway. The traced end took 7 s. That the earlier stalls of 10 s had this cause alone is inferred, and the writers' delay in one of them is not explained by it.
+
+**The start.** A round took 3 s with nothing queued, and the allowance needs 40 to 60 chunks from a first 4. Three times a commit's last steps, and at most three quarters of a wait, now count as fixed.
+The allowance may grow by the factor that takes the rest of the wait to the aim, up to twofold for each second of the wait and fourfold in all. Where commits are quick and waits long, Kafka is full, and that factor is small.
+Unlike the other steps, this one has no bound by proof. The evidence is a model of 1 to 16 shards that start together, with 2,655 mixes of Kafka's speed and the way.
+
+| growth | in the model: to fill a way of 2 s | worst wait | mixes over 5 s | `copy-beside-topics`: to 32 chunks | last 290 MB | whole | worst wait |
+|---|---|---|---|---|---|---|---|
+| Doubling, with the old end | 17 s | 4.4 s | 0 | 16 s | 7 s | 54 s | 4.5 s |
+| **To the aim (chosen)** | 15 s | 4.4 s | 0 | 8 s | 4 s | 38 s | 4.0 s |
+| To four thirds of the aim | 11 s | 6.6 s | 12 | 6 s | 3 s | 34 s | 5.1 s |
+
+The runs are one each on 32 cores, unchecked, and timed to 2 s. Each change's own gain is in its column. The first run's commits were also a third slower throughout, so its whole time overstates what they gain together.
+Allowing fourfold in short rounds too made the model overshoot a small `added_lag_ms`, for no gain.
 
 ## What is left
 - **Where changes take over 3.4 s without the copy, it still crawls.** A shard cannot tell that from the other shards' queue, so the lag comes first.

@@ -128,7 +128,7 @@ and the rate was above 400 again 13 s after the kill. Both miss the targets for 
 - **On sound machines, bytes bind.** A row enters the brokers as 510 bytes, a third of them for staging. Twelve brokers of 4 cores carried 400 MB/s while two thirds busy, so 2.1 GB/s would take about 64. That was not shown.
 - **The start** gave all shards to the coordinator's own node, and spread them a second later, so each was taken over two or three times. First rows came after 11 to 24 s. The first assignment now waits for the nodes, which was not run at this size.
 
-The next steps would be, in order: staging that may use any broker, and so avoids the slow ones; a balancer that knows a node's speed; and advice to move a slow broker's replicas.
+The next steps would be, in order: [staging that avoids slow brokers](slow-brokers.md), which gained a fifth as an experiment; a balancer that knows a node's speed; and advice to move a slow broker's replicas.
 
 ## From PostgreSQL with standbys
 
