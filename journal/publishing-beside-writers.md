@@ -65,4 +65,4 @@ The source's own stalls made the 40 and the 54. Without one, following has a p99
 - **The time is now that of the start.** Nine tenths of the rows were out after about 40 s, when only half of the tables had started. The rests cause much of that: three earlier runs without them had started all tables after 39 to 47 s.
 - **The writers are harmed most by the reads, which are faster now.** From 18 to 33 s the copy read about a million rows a second while tables were published. The source used 6 to 7 of its 10 cores, and the p99 was 21 to 41 ms.
   That is **worse than the 7 to 12 ms** of the slower 620227fa in the same phase. Once the large tables were done, publishing went on at a p99 of 6 to 14 ms.
-- So the writers have not won yet. The brake doubles its rate until a first cut, and while tables start it doubts what is usual, so it probably takes the copy's strain for the source's own. Holding its growth back during a start is the next thing to try.
+- So the writers have not won yet. The brake doubles its rate until a first cut, and while tables start it doubts what is usual, so it probably takes the copy's strain for the source's own. [Holding its growth back](starting-beside-writers.md) ended that peak, though the guess at its cause was wrong.
