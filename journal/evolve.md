@@ -61,6 +61,16 @@ Whether the rows are altered, and whether the lane stays live, are two questions
 The checksum and the digest of the present rows differ by a `Carry`, which no record changes. Only `verify` needs it, so it is in the catalog, and no lane knows of it.
 A run that has the whole topic proves it. Any other takes it from the source, once the numbers of rows agree, and says so.
 
+## The outside script of ordinary migrations
+
+It runs 62 migrations under writes, and judges the output by a second slot. Once it had been taught the `alter` record, it found the rows exact, but a "needless gap" in two tables that are made unlogged, filled, and then logged, renamed and attached.
+
+The script was wrong. It calls a gap needless unless its record shows a cause there, and no slot shows the 200 inserts into an unlogged table. Those have no events, so P2 demands the gap.
+Each gap held exactly the commits from the one that made the table to the one that logged and renamed it, such as (45023895, 47151432] for commits at 45023896 and 47151432.
+
+For those two tables the script's check was replaced. It now marks both commits in its own slot, and demands a gap that begins between the request to make the table and that commit, and ends at the second. Only the writer of that check has read it.
+The script then passed in one run on PostgreSQL 18, with 94 tables exact and 128,730 records. An earlier run of those two migrations alone shared two cores with a test suite, and failed, as `verify` gave up waiting for the node after 20 s.
+
 ## What is left
 
 - A start does not know the default of a column that was added in a gap or a failure, so the repair sends every row that has it. PostgreSQL often still has the value.

@@ -42,9 +42,11 @@ At first any doubt about any copy held for every transaction in the unconfirmed 
 
 The third fix failed its test at first. The relay asked for the copies of every commit since the last one that was sent, and the commit that had made the objects was among them. It now asks only about the failing one.
 
+The tests' server has no `vacuumlo`, so that test repeats its rule in SQL. We ran the real one of version 15 once, with `-n`, after a crash. With the script of 0.7.0 it would have removed the ledger. After this release's script it would have removed nothing, also in a restored dump.
+
 To sign the logged copies was weighed for the second. That keeps out ordinary users, but not the readers of the secret, nor a true transaction with more than 32 MB.
 
-## What is left, and why no fix closes it
+## What is left, and the argument that no fix closes it
 
 **The case.** The server cannot decode a transaction with DDL, and the database holds no copy of its messages.
 Later changes of the tables that it made, renamed, reshaped or granted have no events until their repair begins. If the pipeline excludes something, or its role has lost a right, that holds for all tables.
@@ -81,7 +83,7 @@ It asserts that no table has a false event, that each has a gap from before that
 Its cases are triggers that write no copy followed by the set-up script, which stands for an upgrade; removed objects in a pipeline that excludes something; and `lo_compat_privileges`.
 `whatASearchMissesBetweenUndecodableTransactionsLiesInTheGap` shows the same for a search, though with no read-only transaction in it.
 
-This argument awaits an independent check. Until then the case stays among the README's bugs.
+No independent check has judged this argument, and it admits a second store that nobody has built. So the case stays among the README's bugs.
 
 ## Costs
 
