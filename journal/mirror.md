@@ -60,7 +60,9 @@ Comparing it with the digests in `progress` would have been cheaper, but would p
 
 ## Speed
 
-The targets are a load at half the rate of a bare `COPY FROM`, and a lag under 5 s at 30,000 changes/s. **The first is missed.**
+The targets are a load at half the rate of a bare `COPY FROM`, and a lag under 5 s at 30,000 changes/s. The first version missed the first. The second met both in the two runs that had the machine to themselves.
+
+### The first version
 
 The figures are from [`mirror-speed.sh`](../service/src/test/scripts/mirror-speed.sh), with 3 million rows of seven columns on PostgreSQL 15. The server, the broker, one node, the writers and the mirror shared four cores of a machine of 32.
 Other work ran on it throughout, some on those cores, so the load average is given. The mirror's time runs from its launch until the table is exact and indexed. Lag is sampled four times a second for a minute.
@@ -82,7 +84,53 @@ One thread bounds it: the client's, at 7 µs a row for `json` and 3 µs for `arr
 | Reading a record's headers in one pass | 22.5 s of that thread's CPU against 20.5 to 25, which is noise. Not kept. |
 | Transparent huge pages, and a young generation of 64 MB | No gain. |
 
-What is left is to decode on several threads in the client, or to hand out rows that are not maps.
-
 A mirror that is over about three seconds behind at this rate goes through its pending rows, which is slower. How fast it recovers from there was not measured.
 With 4,000 tables, a first load took a minute. While all of them changed at once the lag passed 8 s, at a load average of 155: each changed table takes several round trips in each commit.
+
+### The second version
+
+A profile of the same load gave the client's thread 24.7 s of CPU, where `COPY` took 10.8 s. Of that, 39% made changes of JSON, 22% read headers and queued records, 14% was Kafka's consumer and 11% weighed rows.
+The writing thread took 11.5 s, a third of it to look cells up in hash maps. A later profile showed it also waiting 7.3 s for the ends of its 750 `COPY` statements.
+
+Each step below is one run, on top of those kept before it. Everything shared three cores at a load average of 84 to 152, so wall times are rough. `COPY` took 8.3 to 10.8 s. Runs marked * had the profiler on.
+
+| step | client's thread, CPU s | writing thread, CPU s | wall, s | outcome |
+|---|---|---|---|---|
+| The first version* | 24.7 | 11.5 | 56.1 | |
+| `JsonShortcut`, and `RowMap` in place of a hash map for each row* | 16.3 | 8.1 | 41.5 | Kept. |
+| Transparent huge pages | 14.9 | 6.7 | 29.2 | Not kept. The flag is only Linux's, and a later pair gave 14.3 s against 15.0. |
+| Headers in one pass, with one `LaneId` for a run of records* (with huge pages) | 13.8 | 7.7 | 28.6 | Kept, for little. The time is in cache misses. |
+| One `COPY` for a transaction, values copied whole, 16 parcels in the queue, one request for both topics' ids* | 14.8 | 6.7 | 26.0 | Kept. The wait for `COPY` fell from 7.3 s to 0.6, and the client's wait for the writer from 3.3 s to none. |
+| Polls of 1,000 records, to stay in the cache | 16.6 | 6.6 | 37.9 | Worse. Each poll is followed by a request for the topics' ids. |
+| Decoding headers as Kafka parses each record | 15.8 | 6.6 | 27.2 | No gain. |
+| `ReadAhead`* | 8.9 | 6.5 | 23.4 | Kept. A second such run, with the cores more contended, gave 11.8, 8.0 and 40.8. |
+
+What keeps these right:
+
+- `JsonShortcut` either gives what the general parser would, or gives up. It reports no error. A test compares the two on 200,000 damaged records.
+- With `ReadAhead`, only one thread uses Kafka at a time, and the topics' ids are asked for after the fetch that they vouch for. It is off for other consumers, as it takes up to 32 MB more.
+- An open `COPY` is ended before any other statement and before a commit. So a refused row fails the savepoint that wrote it. It made [an older bug](bugs/mirror-frozen-in-a-copy.md) likelier, which is fixed.
+
+All of the client's tests were run once with `ReadAhead` under them, and 226 of 227 passed. `UnstartedTableTest` expects a cut to list a table that only `schemas` names, which depends on the order of fetches.
+It also fails with no `ReadAhead` for about half of the seeds other than its own.
+
+Both versions were then timed in turn on a virtual machine with 32 AMD EPYC cores and no other work of its own. The first had 2 s of writes, so its lag is not given.
+
+| code | waited for the host's CPUs, s | `COPY`, s | mirror, s | share of its rate | lag: median, worst, s | verified |
+|---|---|---|---|---|---|---|
+| 9ae76826 | 46 | 10.5 | not finished | | | no |
+| 04f326d7 | 105 | 10.7 | 27.8 | 0.38 | not finished | no |
+| 9ae76826 | 19 | 11.0 | 41.6 | 0.26 | | no |
+| 04f326d7 | 5 | 9.6 | 15.6 | 0.62 | 0.50, 2.06 | no |
+| 9ae76826 | 1 | 9.1 | 25.8 | 0.35 | | exact |
+| 04f326d7 | 1 | 9.3 | 15.3 | 0.61 | 0.49, 1.70 | exact |
+
+A limit of 130 s for each run, set-up included, was too short, and ended the first four. So only the last pair is both undisturbed and checked. It shows 1.7 times the rate, and that the first version had a third of `COPY`'s rate on a quiet machine, not a fifth.
+
+On three busy cores, a million keyless `arrow` rows loaded in 9.2 and 9.3 s, against 20.4 before and about 3 for `COPY`. All three runs ended exact.
+There the worst lag was 14.2 and 10.1 s, with the cores all but saturated. With the first version it was 13.2 s, while the writers got out only 17,000 changes/s.
+
+### What stands in the way
+
+The target's one process takes as long as a bare `COPY`, and the index 1.4 s more. That is 10.7 of the 15.3 s. The rest is the JVM's start and warming up, and the times when the client falls behind; it was not split on the quiet machine.
+More would take several connections, whose transactions could not share one bookmark.
