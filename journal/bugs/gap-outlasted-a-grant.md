@@ -16,6 +16,9 @@ If the gate was refusing rows, the relay takes that for a late arrival. The lane
 
 **Turned down.** Locking each table against DDL, as an edit of a gate does. That keeps no `REVOKE` out, and `GRANT ON ALL TABLES` could fill the server's table of locks.
 
+*Wrong at first:* a running node took a table with no `SELECT` out of the publication within half a second, as it tried to start it again. So the fix held only while no node ran, which is how the tests ran it.
+An outside check on real processes found that. A published table now stays so until it leaves the pipeline, as one without `USAGE` or a column's grant always did.
+
 ## A prepared `GRANT`
 
 No trigger runs at `COMMIT PREPARED`. At first the relay ignored a description that DDL or its own restart had overtaken, and a node's look ended the gap.

@@ -129,7 +129,7 @@ class OtherPublicationsIT {
   @ParameterizedTest
   @MethodSource("clashes")
   void aTableThatWasRevokedAndExcludedSinceGivesWayToALaterClash(String clash) {
-    captureAndRevoke();
+    captureRevokeAndRelease();
     exclude("public.people");
 
     String warnings = administrator.run(clash);
@@ -140,14 +140,14 @@ class OtherPublicationsIT {
 
   @Test
   void aClashThatNoCommandBroughtIsMendedInARevokedTable() {
-    captureAndRevoke();
+    captureRevokeAndRelease();
 
     assertThat(identityAfterAnUpgradeThatExcludes("public.other")).isEqualTo("d");
   }
 
   @Test
   void aClashThatNoCommandBroughtIsMendedInARevokedAndExcludedTable() {
-    captureAndRevoke();
+    captureRevokeAndRelease();
 
     assertThat(identityAfterAnUpgradeThatExcludes("public.people")).isEqualTo("d");
   }
@@ -155,7 +155,7 @@ class OtherPublicationsIT {
   @Test
   @KnownIssue("nothing records the tables that left under a release before 0.7.0")
   void aClashThatNoCommandBroughtIsMendedInATableThatLeftUnderAnEarlierRelease() {
-    captureAndRevoke();
+    captureRevokeAndRelease();
     database.execute(
         Names.of(database.name).sql("COMMENT ON FUNCTION @name@.former_tables IS NULL"));
 
@@ -181,7 +181,7 @@ class OtherPublicationsIT {
   @ParameterizedTest
   @MethodSource("clashes")
   void aClashIsRefusedIfTheTriggersMayNotAlterARevokedTable(String clash) {
-    captureAndRevoke();
+    captureRevokeAndRelease();
 
     assertRefusedWithoutTheRightToAlter(clash);
   }
@@ -196,7 +196,7 @@ class OtherPublicationsIT {
 
   @Test
   void aClashIsRefusedIfTheTriggersMayNotAlterARevokedAndExcludedTable() {
-    captureAndRevoke();
+    captureRevokeAndRelease();
     exclude("public.people");
 
     assertRefusedWithoutTheRightToAlter(LISTED);
@@ -419,11 +419,14 @@ class OtherPublicationsIT {
     database.execute("UPDATE shared SET id = 1");
   }
 
-  private void captureAndRevoke() {
+  private void captureRevokeAndRelease() {
     administrator.setUp();
     capture("people");
     database.execute("REVOKE SELECT ON people FROM " + administrator.role());
     assertThat(capture("people")).isInstanceOf(Description.Refused.class);
+    try (Session session = administrator.source().connect("node")) {
+      assertThat(session.release(List.of(new TableName("public", "people")))).isTrue();
+    }
   }
 
   private void replaceByAnothersTable() {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Arrival;
+import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
@@ -94,6 +96,18 @@ class RegrantsIT {
     run(insert(3));
 
     assertThat(inserted()).containsExactly("2", "3");
+  }
+
+  @Test
+  void aGrantEndsTheGapThoughANodeHasTriedToStartTheUnreadableTable() {
+    run("REVOKE SELECT ON s.t FROM @");
+    assertThat(session.capture(List.of(new TableName("s", "t"))))
+        .singleElement()
+        .isInstanceOf(Description.Refused.class);
+
+    run(insert(1), "GRANT SELECT ON s.t TO @", insert(2));
+
+    assertThat(inserted()).containsExactly("2");
   }
 
   @Test

@@ -109,7 +109,8 @@ BEGIN
     FROM pg_settings WHERE name = 'deadlock_timeout';
   END IF;
   PERFORM @name@.pay_identity(relation, patient) WHERE wanted;
-  wanted := wanted AND @name@.may_be_read_by_session(relation);
+  -- One that has lost its grant stays, so that the log has its rows from the next GRANT on. Its gate keeps them in.
+  wanted := wanted AND (@name@.may_be_read_by_session(relation) OR @name@.published(relation) IS TRUE);
   IF @name@.published(relation)
      IS NOT DISTINCT FROM nullif(wanted AND @name@.publishable(relation), false) THEN
     RETURN true;
