@@ -41,7 +41,7 @@ public final class ScriptedMerger extends MutedOutput {
   final List<Change.Origin> origins = new ArrayList<>();
 
   /** The records of events topics, each as its kind and its seq. */
-  final List<String> events = new ArrayList<>();
+  public final List<String> events = new ArrayList<>();
 
   Merger merger;
   long pos;

@@ -1,5 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -113,10 +115,19 @@ final class Moves {
     }
     // The move may have begun before a lost history, in which these lanes had early records.
     Tombstone base = NewTablePlacer.namesake(start.placement(), null, start.seqBase(), true);
+    boolean late = start.capture().events() != null && hasAnUnwrittenGap(start.placement().table());
     return new Decision(
         start.placement(),
-        new Mark.Created(start.capture(), false, false, false, base, start.describedAfter()),
+        new Mark.Created(start.capture(), late, false, false, base, start.describedAfter()),
         0);
+  }
+
+  /** A table that failed before it had an events topic could write no gap record there. */
+  private boolean hasAnUnwrittenGap(TableName table) {
+    Placement old = requireNonNull(placements.record(table)).earlier().getLast();
+    return progress.lanes(old).stream()
+        .anyMatch(
+            lane -> lane.lane() == 0 && lane.state() == TableState.FAILED && lane.events() == null);
   }
 
   /**

@@ -4,18 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MovesTest {
   private static final long BASE = 250_000_000_000_000L;
@@ -41,6 +48,36 @@ class MovesTest {
 
     assertThat(((Mark.Created) chosen.mark()).namesake().earlySeqs().getFirst())
         .isGreaterThan(BASE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FAILED, true", "PENDING, false"})
+  void aTableThatFailedBeforeItHadAnEventsTopicBeginsThatWithAGapAfterItsMove(
+      TableState state, boolean hasGap, @TempDir Path spills) {
+    Capture old = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
+    TableRecord record =
+        TableRecord.of(old.placement(), false)
+            .movedTo(old.placement().withTopic("p.own"), TableRecord.Leaving.DROP, 20_000_000_000L)
+            .withRelation(7);
+    FakeWorld world = new FakeWorld();
+    world.write(List.of(record.withVersion(1)));
+    LatestProgress progress = new LatestProgress();
+    progress.add(Fixtures.report(0, 2, 100, 7, 0, true, List.of(FakeWorld.lane(old, 0, state, 0))));
+    Placements placements = new Placements(world, 1);
+    Sightings sightings = new Sightings(world, progress);
+    Departures departures = new Departures(placements, progress, sightings);
+    Capture next =
+        Samples.capture(record.placement(), Format.JSON)
+            .withEvents(
+                new EventsTopic("events", false, Format.JSON, false, false, false, null, false));
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+
+    shard.mark(
+        new Moves(placements, progress, sightings, departures, null, 1)
+            .review(new Decision(next.placement(), shard.startOf(next), 0))
+            .mark());
+
+    assertThat(shard.events.stream().anyMatch(event -> event.startsWith("gap"))).isEqualTo(hasGap);
   }
 
   /** The report that new-epoch writes lacks a debt whose lane had emitted nothing. */
