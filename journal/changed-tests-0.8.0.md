@@ -166,3 +166,36 @@ These were changed with [their fixes](left-rows-and-debts.md), and someone else 
 `UpgradeIT.outputGoesOnAsThatReleaseWouldHave` once got six `seq`s twice for 0.4.0, on an overloaded machine. `SavedRelease` took the new topics' ids from a list that a broker can give too early, and wrote zero for one that was missing.
 The upgrade then took that topic for another, and did not look for its last records. Leaving that one id out on purpose gave the same failure, record for record. That the list was short in the failed run is inferred from this.
 The ids now come from the answer to the request that makes the topics. No assertion changed, and nobody else has checked this change.
+
+## The third review
+
+A reviewer (a model) that wrote none of these changes read the diffs of existing tests from 0ddefd4f to 8ff2f6cc, and some after that. It planted no fault to try them.
+It did not judge the tests that are new. Changes that only follow an argument, a name or a count of objects are as strict, and are not listed.
+
+| change | verdict |
+|---|---|
+| `InFlightLimitTest`: a way of two seconds is filled within 17 s | **Weaker.** It was 15 s, and the commit does not say why. A new test demands growth while the waits scatter. |
+| `InFlightLimitTest`: rests end after 12 quick chunks | **Weaker,** twice. It was 6, and then 10. These three bounds are on a model's speed, and none guards a row or the promise of 5 s. |
+| `SeqSearchTest`: the offset found lies within 5,000 of the record | **Weaker** by design. It was 1,000, and the search now stops at 2,048 records in place of 256. The offset must still lie below the record. |
+| `RewritesIT` counts stray large objects with `NOT IN` | **Weaker,** as one null in the list made it count none. Mended. |
+| The simulator gives `copy = false` to one seed in 13 | **Weaker** by accident. Those were the very seeds whose look-ups of pages fail, so half of them never read a table. The look-ups now fail in other seeds. |
+| The checker allows a count in between after 100 records of a row | **Wider** than P1. [Narrowed](identical-rows.md#in-the-checker). |
+| The oracle allows some copies of a row in the runs with parts | Accepted. It holds in two fifths of the `debezium` runs, for all their tables, and never for a lane that is live. |
+| `NewEpochIT`: a namesake comes only once its name is forgotten, and has a `truncate` of its own | As strict for that order: the list of records is still exact, and it waits for the very condition. The other order, which it met by a race, is no longer tested there. It passed once here. |
+| `SavedRelease` takes ids from the request that makes the topics | As strict, as no assertion changed. The pipeline's own topics still get theirs from a list, and a missing id still becomes zero unnoticed. |
+| `CopyingTest`: a lost snapshot that only stalled readers claim | Stricter. The old history stays under another name, and the new one keeps the readers stalled. |
+| `BrakeTest`: the rate while tables start, and the rests of publishing | They demand a new design: a cap of 96 MiB/s in place of 0.6 of full speed, and half the rests. Each is still exact. The harm in the third test now begins below the cap, or it would assert nothing. |
+| `TableReconcilerTest` counts 597 waits over three looks | As strict. It no longer demands them of one look. |
+| `SizingTest`, `LimitsTest` | They follow their rules. A chunk no longer shrinks toward a table's end, so those two cases went. |
+| `FraudConsumerIT`, `VerdictTest` | **Weaker** in two ways, as the example now reads events topics. Order is demanded within each table and not across them, and no table is in `arrow`. Every change must still get one verdict. |
+| `LaterCommitsIT`, `UndecodableLogIT`, `UnsendableRowsIT`, `SourceLimitsIT` | Stricter. They demand events where they demanded a gap or a stop. The gap is still tested where the copies are missing, and the revoked table's row must still stay out. |
+| `CopyByPageIT`, `ResourcesIT`, `QuickStartIT`, `DelayProxyTest` | Stricter, or as strict. |
+| The checker and the oracles for a table with no copy | Accepted. Its rows are not compared, its events are, and the simulator fails at any record in its own topic. Healing now also demands that no gap is open. |
+
+That reviewer made these changes, and nobody else has checked them.
+
+| test | change |
+|---|---|
+| `PlantedFaultsTest`'s test of parts | `PartsTest` replaces it. The old one demanded that the checker accept 150 `json` rows in parts, which is now a planted fault. Its other three cases stay. |
+| `Simulation`, `SimulatedSession` | Look-ups fail in other seeds, and half of the parts cover only half of their chunk's hashes. No oracle changed. |
+| `RewritesIT` | As above. |

@@ -298,3 +298,37 @@ A sweep of 100,000 to 119,999 at a02a452b was stopped before its end, after 35 m
 Seed 4290 has now been traced, in the build that had found it. Kafka was restored with a transaction open, and a retention then deleted the last commit's marker before any takeover.
 After an election nothing shows whether that open write had filled a hole, so the stop is the [documented one](../docs/kafka.md#a-retention-and-a-long-outage).
 The oracle allows it only where the last deleted offset is an aborted one. We did not widen that, so such a seed can fail again.
+
+## The last sweep of 0.8.0
+
+It did not reach 99,999. The machine's load was near 100, so it mostly had three threads, at about 13 seeds a second. No seed from 34,390 on was run.
+A first attempt at 9ae76826 was ended after 35 minutes of CPU with no failure, but did not record which seeds it had run.
+
+| code | seeds | failed |
+|---|---|---|
+| 9ae76826, with the changes of ec84c9db and c963bc01 | 0 to 13,307 | 5079, 11055, 11303, 12347 |
+| dabc25fd, with those and 9dece3ac | 0 to 3,199, and 13,308 to 24,137 | 14718, 15075, 18213, 18675, 21086 |
+| 094f0909 | 0 to 3,199, and 24,138 to 34,389 | 28854, 30591, 32242 |
+
+| seeds | cause | state |
+|---|---|---|
+| 1341, in a draft | **A count went negative** in an emptied sink. | [Fixed](bugs/one-lane-asked-for-empty-sinks.md) |
+| 30591 | **An events topic lacked a gap record.** A partition was refused from the first, so it had no events topic, and then it moved. Its next placement began as if on time, and only `progress` had the gap. | Fixed: such a move's mark says that it is late. `MovesTest` |
+| 14718, 32242 | The product's. `events` was turned off while that topic refused a table's records. `ParkedLanes` looks only at a lane's present topics, so the report no longer shows the backlog, and counts it in `early_seq`. | Open. To show the table as failed would not do, as a fresh copy gives up only the records of its present topics. |
+| 28854 | The product's. One shard started blank at the source's present position, and the source was then restored to an earlier one that the journal had not passed. That shard waits until the log is as long again. Its gap covers the stretch. | Open |
+| 5079, 12347, 15075, 18213, 18675 | The simulator's, as 4439. The relay sends about one change a batch, and falls ever further behind the writes. | Left. Larger batches would change the test's workload. |
+| 11055 | The oracle's, as 452. A swapped-in table lost its key, and a report came before any record had shown its new lane function. | The seed passes if the oracle learns that from the report. We did not land that, as it lets more courses pass. |
+| 11303 | The oracle's. `early` had lost its end, so the records that were parked for it were given up, with the gap that P2 names. `ArrivalOracle` lacks that excuse. | Left |
+| 21086 | The oracle's. A refused partition was dropped before it was ever followed, which [only `progress` tells](../docs/events.md#gaps). | Left |
+
+So about one seed in 3,000 fails, and any change of timing can bring one into the 3,200 that CI runs.
+
+### Three stops that remain
+
+Seeds 4290, 6226 and 19512 pass at 9ae76826, but only because they take other courses. 4290 and 19512 still fail at 8a8c549b. We fixed none of their kinds, as in each the evidence ends.
+
+| seed | why it stops | what a fix would need |
+|---|---|---|
+| 19512 | It lost the journal as well as the catalog. Either one shows that the source has not restarted, and without both a swap looks like a restore that gave the ids to other tables. With that proof a rename under `"ignore"` waits for an operator too. | The source's run in each report, which is a public format |
+| 6226 | Not run again. A first table's sight counts as from before a gap, where a failover can give a column's number to another. | Proof that no failover lay between the sight and the log. A mistake would be a leak. |
+| 4290 | As above: the marker that would show the end of the last commit has expired. | None that we know of |
