@@ -189,6 +189,7 @@ It did not judge the tests that are new. Changes that only follow an argument, a
 | `SizingTest`, `LimitsTest` | They follow their rules. A chunk no longer shrinks toward a table's end, so those two cases went. |
 | `FraudConsumerIT`, `VerdictTest` | **Weaker** in two ways, as the example now reads events topics. Order is demanded within each table and not across them, and no table is in `arrow`. Every change must still get one verdict. |
 | `LaterCommitsIT`, `UndecodableLogIT`, `UnsendableRowsIT`, `SourceLimitsIT` | Stricter. They demand events where they demanded a gap or a stop. The gap is still tested where the copies are missing, and the revoked table's row must still stay out. |
+| `OtherPublicationsIT` releases a revoked table itself, at ce455974 | As strict for a revoked table that has left the publication, and no assertion changed. These tests do not cover a clash with one that is revoked and still published, which is now the usual state. |
 | `CopyByPageIT`, `ResourcesIT`, `QuickStartIT`, `DelayProxyTest` | Stricter, or as strict. |
 | The checker and the oracles for a table with no copy | Accepted. Its rows are not compared, its events are, and the simulator fails at any record in its own topic. Healing now also demands that no gap is open. |
 

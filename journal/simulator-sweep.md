@@ -313,7 +313,7 @@ A first attempt at 9ae76826 was ended after 35 minutes of CPU with no failure, b
 | seeds | cause | state |
 |---|---|---|
 | 1341, in a draft | **A count went negative** in an emptied sink. | [Fixed](bugs/one-lane-asked-for-empty-sinks.md) |
-| 30591 | **An events topic lacked a gap record.** A partition was refused from the first, so it had no events topic, and then it moved. Its next placement began as if on time, and only `progress` had the gap. | Fixed: such a move's mark says that it is late. `MovesTest` |
+| 30591 | **An events topic lacked a gap record.** A partition was refused from the first, so it had no events topic, and then it moved. Its next placement began as if on time, and only `progress` had the gap. | Fixed: such a move's mark says that it is late. `MovesTest`. No seed below 3,200 takes that course. |
 | 14718, 32242 | The product's. `events` was turned off while that topic refused a table's records. `ParkedLanes` looks only at a lane's present topics, so the report no longer shows the backlog, and counts it in `early_seq`. | Open. To show the table as failed would not do, as a fresh copy gives up only the records of its present topics. |
 | 28854 | The product's. One shard started blank at the source's present position, and the source was then restored to an earlier one that the journal had not passed. That shard waits until the log is as long again. Its gap covers the stretch. | Open |
 | 5079, 12347, 15075, 18213, 18675 | The simulator's, as 4439. The relay sends about one change a batch, and falls ever further behind the writes. | Left. Larger batches would change the test's workload. |
