@@ -61,7 +61,7 @@ class InFlightLimitTest {
   void aWayOfTwoSecondsIsFilledByDoubling() {
     SharedKafka kafka = new SharedKafka(UNLIMITED, 2_000);
     InFlightLimit pace = kafka.add(limit(DEFAULT_LAG_MILLIS));
-    kafka.run(17);
+    kafka.run(15);
     assertThat(pace.chunks(MOST)).isEqualTo(MOST);
   }
 
