@@ -92,7 +92,7 @@ The 8 cores above gave 85% beside a slow broker, but they also held the run with
 A trace of the planner's allowance, its tasks and their waits showed the causes of both.
 
 **The end.** A wide table's chunks shrank from 16 MB to 4 over its last 256 MB, so that its readers would finish together. The allowance counts chunks, so the bytes in a round fell to a quarter, and that part took several rounds of 3 s.
-The rule is deleted. It could save a part of one read, and a survey cuts a table into 16 regions or more anyway. The traced end took 7 s. That the earlier stalls of 10 s had this cause alone is inferred, and the writers' delay in one of them is not explained by it.
+The rule is deleted. It could save a part of one read, and a survey cuts a table into 16 regions or more anyway. The traced end took 7 s. It does not explain all of the stalls of 10 s, as the checked runs below show.
 
 **The start.** A round took 3 s with nothing queued, and the allowance needs 40 to 60 chunks from a first 4. Three times a commit's last steps, and at most three quarters of a wait, now count as fixed.
 The allowance may grow by the factor that takes the rest of the wait to the aim, up to twofold for each second of the wait and fourfold in all. Where commits are quick and waits long, Kafka is full, and that factor is small.
@@ -106,6 +106,21 @@ Unlike the other steps, this one has no bound by proof. The evidence is a model 
 
 The runs are one each on 32 cores, unchecked, and timed to 2 s. Each change's own gain is in its column. The first run's commits were also a third slower throughout, so its whole time overstates what they gain together.
 Allowing fourfold in short rounds too made the model overshoot a small `added_lag_ms`, for no gain.
+
+Two pairs of checked runs followed, in turns, and all were exact. There was no time for a third.
+
+| | 9ae76826 | with both changes |
+|---|---|---|
+| Thousands of rows/s | 311, 506 | 516, 516 |
+| The first quarter, s | 18.8, 15.1 | 12.3, 13.4 |
+| The last quarter, s | 20.1, 9.4 | 7.7, 8.1 |
+| Changes' p99, s | 3.8, 3.5 | 3.8, 3.7 |
+| The latest change, s | 5.9, 4.6 | 6.1, 4.8 |
+
+**The rate met its target in both runs, and the latest change in one.** Against the old build's good run the gain is 2%, which is no gain that two pairs can show. The first and last quarters are quicker, and the middle was slower than in that run.
+
+**The stall came back in the old build's first run, and is not fully traced.** It copied 600,000 rows in 10 s, the writers averaged only 54,300 a second, and the store used 246 s of CPU against about 165 in the others, in a run two thirds longer.
+Smaller chunks cannot slow the writers, so the source probably has a part in it. None of the four runs with the changes stalled, but they also ended before that point in time.
 
 ## What is left
 - **Where changes take over 3.4 s without the copy, it still crawls.** A shard cannot tell that from the other shards' queue, so the lag comes first.
