@@ -80,6 +80,10 @@ The `GRANT` fails while the other is prepared. A `REVOKE` that simply commits ne
 Each side has one lock for all tables, as a lock for each could fill the server's table of locks. So a prepared transaction also keeps out such a command on another table.
 At first only a running `xmax` on the table's rows made a `GRANT` wait, but a prepared `ALTER TYPE` describes a table and writes none of them.
 
+**On real processes,** a random script ran 500 grants, revokes and DDL commands, some of them prepared, and killed the node at times. On 15, all 171 readable rows had one event, and no other row had any.
+On 18, with memberships ending too, 36 of 265 readable rows lay in an announced gap, and nothing leaked. All 36 were written in one outage, near whose end a membership went.
+That fits the rule that the whole backlog of a table is refused if it is unreadable after such a loss. Five of their six tables were unreadable as the node started, and the sixth was not traced.
+
 The simulator has no prepared transactions, so only the tests below run any of this.
 
 **Tests.** `UnlockedArrivalsIT.aGrantThatComesBackEndsItsGap`, `RegrantsIT` and `LaterCommitsIT.theGapOfARevokeEndsAtTheGrant`.
