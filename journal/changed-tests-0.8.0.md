@@ -174,8 +174,8 @@ It did not judge the tests that are new. Changes that only follow an argument, a
 
 | change | verdict |
 |---|---|
-| `InFlightLimitTest`: a way of two seconds is filled within 17 s | **Weaker.** It was 15 s, and the commit does not say why. A new test demands growth while the waits scatter. |
-| `InFlightLimitTest`: rests end after 12 quick chunks | **Weaker,** twice. It was 6, and then 10. These three bounds are on a model's speed, and none guards a row or the promise of 5 s. |
+| `InFlightLimitTest`: a way of two seconds is filled within 17 s | **Weaker,** as it was 15 s. That bound is back, since the allowance grows faster. |
+| `InFlightLimitTest`: rests end after 12 quick chunks | **Weaker,** twice. It was 6, and then 10, and 6 still fails. These bounds are on a model's speed, and none guards a row or the promise of 5 s. |
 | `SeqSearchTest`: the offset found lies within 5,000 of the record | **Weaker** by design. It was 1,000, and the search now stops at 2,048 records in place of 256. The offset must still lie below the record. |
 | `RewritesIT` counts stray large objects with `NOT IN` | **Weaker,** as one null in the list made it count none. Mended. |
 | The simulator gives `copy = false` to one seed in 13 | **Weaker** by accident. Those were the very seeds whose look-ups of pages fail, so half of them never read a table. The look-ups now fail in other seeds. |
