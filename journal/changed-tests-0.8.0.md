@@ -193,10 +193,13 @@ It did not judge the tests that are new. Changes that only follow an argument, a
 | `CopyByPageIT`, `ResourcesIT`, `QuickStartIT`, `DelayProxyTest` | Stricter, or as strict. |
 | The checker and the oracles for a table with no copy | Accepted. Its rows are not compared, its events are, and the simulator fails at any record in its own topic. Healing now also demands that no gap is open. |
 
-That reviewer made these changes, and nobody else has checked them.
+That reviewer made these changes. Another reader, who wrote none of them, found each as strict or stricter by reading it.
 
 | test | change |
 |---|---|
 | `PlantedFaultsTest`'s test of parts | `PartsTest` replaces it. The old one demanded that the checker accept 150 `json` rows in parts, which is now a planted fault. Its other three cases stay. |
 | `Simulation`, `SimulatedSession` | Look-ups fail in other seeds, and half of the parts cover only half of their chunk's hashes. No oracle changed. |
 | `RewritesIT` | As above. |
+
+That reader also accepted two more. `UnsignedDdlIT` updates another column of the same table, as its former one is gone.
+The outside script for a year of migrations cannot see an unlogged table's writes, so it took that table's gap for needless. It now demands a gap that begins just before the table was made, and ends exactly at the commit that logs it.
