@@ -84,6 +84,20 @@ At first only a running `xmax` on the table's rows made a `GRANT` wait, but a pr
 On 18, with memberships ending too, 36 of 265 readable rows lay in an announced gap, and nothing leaked. All 36 were written in one outage, near whose end a membership went.
 That fits the rule that the whole backlog of a table is refused if it is unreadable after such a loss. Five of their six tables were unreadable as the node started, and the sixth was not traced.
 
+## Still open: the gate opens and closes again beside a prepared `GRANT`
+
+The role lacks `SELECT` and `USAGE`, and a `GRANT SELECT` on the table is prepared. Grants on the columns and the schema open the gate, and a column's `REVOKE` closes it again.
+After `COMMIT PREPARED` the table is readable, but its gap lasts until a node has seen that. The message says that `USAGE` is missing, and the word that it came back went with the first memo.
+
+*Tried on 15, and it leaks:* if the gate closed after the message's snapshot, take as held every right that the memo has not lost. That ends this gap.
+But the prepared transaction may itself have taken the right, which the closer cannot see. On a table that is readable by its columns, prepare `REVOKE USAGE; GRANT SELECT`, revoke a column, and commit. The next row had an event, though the role could not read it.
+
+A fix must tell a right that was missing before the transaction from one that it took, and the message does not say which.
+To trust the memo only if the transaction has not otherwise described the table might do. That was not tried, and is safe only if every way to lose a right describes the table.
+`RegrantsIT.aPreparedGrantCountsThoughItsTableBecameReadableAndUnreadableBeforeItsCommit` shows the gap, and is marked as a known issue.
+
+## Tests
+
 The simulator has no prepared transactions, so only the tests below run any of this.
 
-**Tests.** `UnlockedArrivalsIT.aGrantThatComesBackEndsItsGap`, `RegrantsIT` and `LaterCommitsIT.theGapOfARevokeEndsAtTheGrant`.
+`UnlockedArrivalsIT.aGrantThatComesBackEndsItsGap`, `RegrantsIT` and `LaterCommitsIT.theGapOfARevokeEndsAtTheGrant`.

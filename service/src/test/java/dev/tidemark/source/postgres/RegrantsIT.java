@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.TableName;
@@ -368,6 +369,20 @@ class RegrantsIT {
 
     assertThat(inserted()).containsExactly("1");
     assertThat(refusal).hasMessageContainingAll("yet to commit", "Try again");
+  }
+
+  @Test
+  @KnownIssue("the relay forgets that a right came back once the table is readable")
+  void aPreparedGrantCountsThoughItsTableBecameReadableAndUnreadableBeforeItsCommit() {
+    run("REVOKE SELECT ON s.t FROM @", "REVOKE USAGE ON SCHEMA s FROM @");
+    run("BEGIN", "GRANT SELECT ON s.t TO @", "PREPARE TRANSACTION 'grant'");
+    aside("GRANT SELECT (n, note, secret) ON s.t TO @");
+    aside("GRANT USAGE ON SCHEMA s TO @");
+    aside("REVOKE SELECT (n) ON s.t FROM @");
+
+    run("COMMIT PREPARED 'grant'", insert(1));
+
+    assertThat(inserted()).containsExactly("1");
   }
 
   @Test
