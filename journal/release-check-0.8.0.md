@@ -34,7 +34,7 @@ It ran from the release archive on PostgreSQL 18, as a database's owner with `CR
 ## The demo
 
 From a fresh clone at 9ae76826 it **gave up**, after its five minutes for the copy, at 87%. It sizes its load by the cores that it sees, and the five were shared with builds and a sweep of the simulator.
-At 04f326d7, on the same cores, it ended exact after 174 s. [The figures](figures-0.8.0.md) have its runs on a quiet machine.
+At 04f326d7, on the same cores, it ended exact after 174 s.
 
 ## The list of open bugs
 
