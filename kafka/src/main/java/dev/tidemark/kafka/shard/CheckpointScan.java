@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,7 @@ import java.util.Set;
  */
 final class CheckpointScan implements Scan {
   /**
-   * The latest value of each key in a transaction.
+   * The latest value of each key in a transaction, with a partial state after its whole one.
    *
    * @param isFirst whether its producer has written nothing before, not even a claim
    */
@@ -120,9 +121,10 @@ final class CheckpointScan implements Scan {
       open.values()
           .removeIf(
               one -> one.producer().id() == producer.id() && !one.producer().equals(producer));
-      open.computeIfAbsent(producer.id(), _ -> new Open(producer, isFirst, new HashMap<>()))
-          .records()
-          .put(key, value);
+      Open transaction =
+          open.computeIfAbsent(
+              producer.id(), _ -> new Open(producer, isFirst, new LinkedHashMap<>()));
+      Checkpoints.keepLatest(transaction.records(), key, value);
     }
   }
 

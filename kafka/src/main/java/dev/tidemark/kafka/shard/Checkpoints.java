@@ -71,9 +71,28 @@ public final class Checkpoints {
     batch.add(keyOf(Slice.of(state)), seal(VERSION, journal, state));
   }
 
-  /** The state among a transaction's records, of either kind. */
+  /**
+   * Keeps the latest value of each key, and no partial state from before the latest whole one. A
+   * transaction can have several states too, as a sender joins the commits that wait.
+   */
+  static void keepLatest(Map<Slice, Slice> records, Slice key, Slice value) {
+    records.put(key, value);
+    if (key.equals(STATE)) {
+      records.remove(PARTIAL);
+    }
+  }
+
+  /** The one state that stands for all of a transaction's, which {@link #keepLatest} has kept. */
   static @Nullable Slice stateIn(Map<Slice, Slice> records) {
-    return records.getOrDefault(PARTIAL, records.get(STATE));
+    Slice whole = records.get(STATE);
+    Slice partial = records.get(PARTIAL);
+    if (whole == null || partial == null) {
+      return whole == null ? partial : whole;
+    }
+    Opened later = open(partial);
+    return PartialStates.join(open(whole).body(), later.body())
+        .map(joined -> seal(VERSION, later.journal(), joined.toArray()))
+        .orElse(partial);
   }
 
   private static Slice keyOf(Slice state) {
@@ -157,11 +176,9 @@ public final class Checkpoints {
     private final Set<Destination> intents = new HashSet<>();
 
     void take(Slice key, Slice value) {
-      records.put(key, value);
+      keepLatest(records, key, value);
       if (key.equals(OFFSETS)) {
         intents.clear();
-      } else if (key.equals(STATE)) {
-        records.remove(PARTIAL);
       }
     }
 
