@@ -53,3 +53,8 @@ Between the two commits lies the copy's [quicker start](pacing.md#the-start-and-
 | Median, p99 and worst, s | 1.3 / 2.3 / 2.6 | 1.1 / 1.8 / 2.1 |
 | The brokers' CPU in 15 s | 160 | 153 |
 | Withheld, s | 58 | 2 |
+
+## Flink CDC
+
+**There is no comparison.** We loaded the table of 5 million rows without its primary key by mistake, so Flink CDC 3.6.0 refused it, and there was no time to run it again.
+In turns with those refusals, one node of 3ee066e6 copied that table, which had no index either, from PostgreSQL 18 to one broker in 5.2, 6.3 and 6.2 s. With start-up each took 13 s, and `verify` found each exact.
