@@ -45,6 +45,7 @@ Each had three nodes, three stock brokers and default settings, unless it says o
 |---|---|---|---|
 | 9ae76826 | 18 | `faults-in-mid-copy` 801: a broker paused and two killed, two nodes killed, two crashes of the source and a lost slot, in a copy and two repairs. | 207,123 records hold |
 | 6c108d52 | 18 | The same, 802: a crash and a restart of the source, and a lost slot. It drew no broker's fault. | 108,420 |
+| dad64bfe | 18 | The same, 803, with a sixth of the rows: a frozen node and a killed broker in the first copy. | 50,901 |
 | 9ae76826 | 18 | A mirror through two failovers, one with a synchronized slot. In a copy and two `resnapshot`s: three migrations, a killed broker, a torn commit, and killed and frozen nodes and mirrors. | 235,160 records, 1,071 digests, 1,752 totals |
 | 9ae76826 | 14 | The same with `debezium` events and reads capped at 4 MB/s, so keyless tables were scanned. Four switchovers with no slot, four migrations, two torn commits, an emptied broker, and all nodes killed twice. | 257,690 records, 247,871 events, 1,996 digests, 2,998 totals |
 | 9ae76826 | 17 | One broker, `json` and `arrow` in `{root}` topics with lanes, `debezium` events and a mirror. 135 migrations and batch jobs, and 27 faults with failovers. | 137,417 records, 101,878 events, 3,720 digests |
@@ -109,10 +110,10 @@ The fix's author saw the stall once more, and traced it. The unfixed parent pass
 
 ## What was not shown
 
-- **Lag on a quiet machine with PostgreSQL.** Away from faults the worst lag was 2.6 to 15.9 s, and the mirror's up to 10.1 s, at a load average of 40 to 160.
+- **Lag on a quiet machine with PostgreSQL.** Away from faults the worst lag was 2.6 to 40 s, and the mirror's up to 10.1 s, at a load average of 40 to 160.
 - The search after `purge` reads text. It would miss a value in a packed chunk, and finds only some in `arrow`.
 - Between the end of the second slot and the dumps on a new primary the source's history is unknown, so claims there are not judged: 393 of 4,113 digests in the widest run.
-- A broker's fault in mid-copy at the peak on 0.8.0, and a third seed of `faults-in-mid-copy` by itself. The runs with a mirror are built on that script.
+- A broker's fault in mid-copy at the peak on 0.8.0.
 - A run with 1,000 nodes, and the mirror's `--keep-dropped`.
 
 One message misleads. After a `REVOKE` and a `GRANT`, a node logs that the table "will be read again, as a new table has taken its name".
