@@ -58,4 +58,6 @@ A join that takes nothing from an excluded table is still held back. A copy by w
 
 `INSERT ... SELECT` into a table with its own column list is no DDL. That is the application's copy, and is in the manual's limits. So is a table made by `EXPLAIN ANALYZE`, which fires no trigger.
 
+The text has since given way to [locks and counts](copies-by-locks-and-counts.md).
+
 **Test.** `WorkingCopiesIT`.

@@ -21,6 +21,7 @@ import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SetUpScript;
 import dev.tidemark.source.postgres.setup.SlotFloor;
+import dev.tidemark.source.postgres.setup.StrayGrants;
 import dev.tidemark.source.postgres.standby.Standbys;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,7 @@ record PostgresAdmin(
                 "start a node, which reports a gap and repairs every table; raise max_slot_wal_keep_size to outlast a longer stop"));
       }
       problems.addAll(OtherTriggers.problems(database, names()));
+      problems.addAll(StrayGrants.problems(database, names()));
       OwnersDump.note(database, names()).ifPresent(problems::add);
       problems.addAll(LongSnapshots.notes(database, names(), options.included()));
       problems.addAll(standbys.problems(database));

@@ -72,7 +72,7 @@ class InstallationUpgradeIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.4.0, false", "0.6.0, false", "0.6.0, true"})
+  @CsvSource({"0.4.0, false", "0.6.0, false", "0.6.0, true", "0.8.0, false"})
   void triggersThatAreLeftToASuperuserCostNoGap(String release, boolean tampered)
       throws IOException {
     run(
@@ -97,11 +97,49 @@ class InstallationUpgradeIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0", "0.4.0", "0.6.0"})
+  @ValueSource(strings = {"0.3.0", "0.4.0", "0.6.0", "0.8.0"})
   void theOldTriggersFollowTheScriptItself(String release) throws IOException {
     install(release, administrator.role());
 
     assertThat(administrator.setUp()).isEmpty();
+  }
+
+  @Test
+  void theScriptClosesTheLogThatAnEarlierReleaseOpenedByDefaultPrivileges() throws IOException {
+    assumeTrue(SERVER.majorVersion() >= 15);
+    run("CREATE ROLE @name@_app", "ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO @name@_app");
+    long start = install("0.8.0", administrator.role());
+    run("SELECT @name@.tells_pages('t'::regclass)");
+    String mayRead =
+        "SELECT bool_or(has_function_privilege('@name@_app', oid, 'EXECUTE')) FROM pg_proc WHERE proname ^@ 'pg_get_wal_record'";
+    assertThat(run(mayRead)).isEqualTo("t");
+    Source source = administrator.source();
+    assertThat(source.admin().check().toString())
+        .contains(names.sql("show the log of every database, are granted to @name@_app"));
+    assertThatThrownBy(() -> source.tail("relay")).hasMessageContaining("earlier release");
+
+    administrator.setUp();
+
+    assertThat(run(mayRead)).isEqualTo("f");
+    assertThat(source.admin().check()).isEmpty();
+    try (LogTail tail = source.tail("relay")) {
+      assertThat(tail.start()).isEqualTo(start);
+    }
+  }
+
+  @Test
+  void aWorkingCopyThatAnEarlierReleaseNotedStaysOut() throws IOException {
+    install("0.8.0", administrator.role());
+    run(
+        "SELECT @name@.select_tables('{*}', '{public.cards}')",
+        "CREATE TABLE cards AS SELECT 1 AS id",
+        "CREATE TABLE backup AS TABLE cards",
+        "DROP TABLE cards");
+
+    administrator.setUp();
+
+    assertThat(administrator.source().admin().check().toString())
+        .contains("public.backup seems to be a working copy of public.cards");
   }
 
   /** The guard of 0.6.0 counted fewer triggers, so this release's is another number. */
@@ -368,6 +406,8 @@ class InstallationUpgradeIT {
             "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('@name@', 'pgoutput')");
     if (release.equals("0.6.0")) {
       start = run("SELECT @name@.keep_floor(" + start + ")", "SELECT @name@.known_floor()");
+    } else if (release.equals("0.8.0")) {
+      start = run("SELECT @name@.set_floor(" + start + ")", "SELECT @name@.known_floor()");
     }
     run(
         "INSERT INTO t VALUES (1)",

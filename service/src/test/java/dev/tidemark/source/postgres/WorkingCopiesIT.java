@@ -35,8 +35,7 @@ class WorkingCopiesIT {
         "CREATE ROLE " + role + " LOGIN REPLICATION",
         "CREATE SCHEMA tool; ALTER EXTENSION plpgsql ADD SCHEMA tool",
         "GRANT USAGE ON SCHEMA tool TO " + role);
-    source =
-        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+    source = database.source(url(), database.name);
     database.execute(
         source.admin().setUpScript(),
         "CREATE TABLE closed (id int, pan text)",
@@ -95,6 +94,21 @@ class WorkingCopiesIT {
           cards  | CREATE TABLE tool.shadow (LIKE cards) # ALTER TABLE tool.shadow SET SCHEMA public
           cards  | CREATE TABLE first AS TABLE cards # DROP TABLE cards # CREATE TABLE shadow AS TABLE first
           cards  | CREATE TABLE next (LIKE cards) # ALTER TABLE cards RENAME TO shadow # ALTER TABLE next RENAME TO cards
+          cards  | CREATE TABLE shadow AS WITH gone AS (DELETE FROM cards RETURNING pan) TABLE gone
+          cards  | WITH hit AS (UPDATE cards SET id = 2 RETURNING pan AS p) SELECT * INTO shadow FROM hit
+          cards  | CREATE TABLE shadow AS SELECT pan AS "holder's card" FROM cards
+          cards  | CREATE TABLE shadow AS SELECT $$it's;$$ AS why, pan FROM U&"c\\0061rds"
+          cards  | CREATE TABLE shadow (LIKE /* the same */ cards)
+          cards  | SELECT count(*) FROM cards; CREATE TABLE shadow AS TABLE cards WITH NO DATA
+          cards  | SELECT count(*) FROM cards; CREATE TABLE shadow AS SELECT pan AS p FROM cards WHERE ctid = '(0,1)'
+          cards  | CREATE INDEX ON cards (pan) # VACUUM cards # SET enable_seqscan = off; CREATE TABLE shadow AS SELECT pan AS p FROM cards ORDER BY 1
+          cards  | SET track_counts = off # CREATE TABLE shadow AS SELECT pan AS p FROM cards
+          cards  | CREATE MATERIALIZED VIEW m AS TABLE cards # CREATE TABLE shadow AS TABLE m
+          cards  | CREATE VIEW v AS TABLE cards # CREATE TABLE shadow (LIKE v)
+          cards  | CREATE TEMP TABLE t (p text); INSERT INTO t SELECT pan FROM cards; CREATE TABLE shadow AS TABLE t
+          cards  | CREATE TABLE backup AS TABLE cards # ALTER TABLE backup RENAME TO shadow
+          cards  | CREATE TABLE backup AS TABLE cards # DROP TABLE cards # ALTER TABLE backup RENAME TO shadow
+          closed | CREATE TABLE shadow AS TABLE closed # DROP TABLE closed # CREATE TABLE closed (id int)
           closed | CREATE TABLE shadow (LIKE closed)
           closed | CREATE TABLE shadow (LIKE closed) # DROP TABLE closed
           """)
@@ -104,6 +118,84 @@ class WorkingCopiesIT {
     database.execute(commands.split("#", -1));
 
     assertHeldBack("public.shadow", original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TEMP TABLE t AS SELECT pan AS p FROM cards",
+        "CREATE TEMP TABLE t (LIKE cards) # INSERT INTO t TABLE cards # DROP TABLE cards",
+        "CREATE TEMP TABLE first AS TABLE cards # CREATE TEMP TABLE t AS TABLE first"
+      })
+  void aCopyByWayOfATemporaryTableStaysOut(String commands) {
+    database.execute("INSERT INTO cards VALUES (1, 'secret')");
+    database.execute(commands.split("#", -1));
+
+    database.execute("CREATE TABLE shadow AS TABLE t");
+
+    assertHeldBackFor("public.shadow", "pg_temp_");
+  }
+
+  @Test
+  void aCopyThatOnlyParallelWorkersHaveReadStaysOut() {
+    database.execute(
+        "INSERT INTO cards VALUES (1, 'secret')",
+        "SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0",
+        "SET parallel_leader_participation = off; ALTER TABLE cards SET (parallel_workers = 0)");
+
+    database.execute(
+        "CREATE TABLE shadow AS SELECT pan AS p FROM orders UNION ALL SELECT pan FROM cards");
+
+    assertHeldBack("public.shadow", "cards");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AS TABLE revoked", "(LIKE revoked)"})
+  void aCopyOfAPublishedTableThatTheRoleMayNoLongerReadStaysOut(String definition) {
+    database.execute(
+        "CREATE TABLE revoked (id int, pan text); REVOKE ALL ON revoked FROM " + role,
+        "INSERT INTO revoked VALUES (1, 'secret')");
+    log.events(session);
+
+    database.execute("CREATE TABLE shadow " + definition);
+
+    assertHeldBack("public.shadow", "revoked");
+  }
+
+  @Test
+  void aCopyStaysOutWhenThePatternsNoLongerHaveItsOriginal() {
+    database.execute("CREATE TABLE cards_new (LIKE cards)", "DROP TABLE cards");
+
+    database.patterns = new Patterns(List.of("*"), List.of());
+    source = database.source(url(), database.name);
+    database.execute(source.admin().setUpScript());
+    session = database.closeLater(source.connect("later"));
+    log = database.closeLater(new LogRecorder(source.tail("relay")));
+
+    assertHeldBack("public.cards_new", "cards");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET SESSION AUTHORIZATION $ # CREATE TRIGGER t AFTER INSERT ON $.staging EXECUTE FUNCTION $.f('public.orders')",
+        "SET ROLE $ # CREATE TRIGGER t AFTER INSERT ON $.staging EXECUTE FUNCTION suppress_redundant_updates_trigger('orders')",
+        "CREATE TABLE $.orders (id int, pan text) # CREATE TRIGGER t AFTER INSERT ON $.staging EXECUTE FUNCTION $.f('orders')"
+      })
+  void aTriggerInAnothersSchemaLeavesAnEmptyTableCaptured(String commands) {
+    String intern = database.name + "_intern";
+    database
+        .client()
+        .execute(
+            ("CREATE ROLE $; CREATE SCHEMA $ AUTHORIZATION $; SET ROLE $; CREATE TABLE $.staging (id int, pan text);"
+                    + "CREATE FUNCTION $.f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'; RESET ROLE #"
+                    + commands)
+                .replace("$", intern)
+                .split("#", -1));
+
+    database.execute("INSERT INTO orders VALUES (1)");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
   }
 
   @Test
@@ -190,6 +282,9 @@ class WorkingCopiesIT {
         "CREATE TABLE tool.cards (id int, pan text) # CREATE TABLE gift_cards (LIKE tool.cards)",
         "CREATE TABLE gift_cards (LIKE cards) # DROP TABLE gift_cards # CREATE TABLE gift_cards (LIKE orders)",
         "CREATE TABLE gift_cards (LIKE closed)",
+        "SELECT count(*) FROM cards; CREATE TABLE gift_cards AS SELECT 1 AS id",
+        "CREATE UNIQUE INDEX ON cards (id) # CREATE TABLE gift_cards (id int REFERENCES cards (id), pan text)",
+        "CREATE TEMP TABLE t AS TABLE cards # CREATE TEMP TABLE u AS SELECT 1 AS id # CREATE TABLE gift_cards AS TABLE u",
         "CREATE INDEX ON orders (id) # CREATE TABLE gift_cards AS SELECT * FROM orders WHERE id = 1",
         "CREATE TYPE pair AS (id int, pan text); CREATE TABLE gift_cards (id int, whole pair)",
         "CREATE TABLE next (LIKE orders) # ALTER TABLE next RENAME TO gift_cards"
@@ -284,10 +379,11 @@ class WorkingCopiesIT {
   }
 
   @Test
-  void aCopyThatHasOutlivedItsOriginalIsCapturedUnderAnotherName() {
+  void aCopyIsCapturedUnderANameThatIncludeHas() {
     database.execute("CREATE TABLE cards_new (LIKE cards)", "DROP TABLE cards");
 
-    database.execute("ALTER TABLE cards_new RENAME TO sales", "INSERT INTO sales VALUES (1)");
+    database.execute(
+        "ALTER TABLE cards_new RENAME TO cards_wanted", "INSERT INTO cards_wanted VALUES (1)");
 
     assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
   }
@@ -329,12 +425,20 @@ class WorkingCopiesIT {
     assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
   }
 
+  private String url() {
+    return SERVER.url(database.name).replace("postgres@", role + "@");
+  }
+
   private void assertHeldBack(String copy, String original) {
+    assertHeldBackFor(copy, "public." + original);
+  }
+
+  private void assertHeldBackFor(String copy, String original) {
     String[] name = copy.split("[.]", -1);
     database.execute("INSERT INTO " + copy + " DEFAULT VALUES");
 
     assertThat(session.capture(List.of(new TableName(name[0], name[1]))).toString())
-        .contains("working copy of public." + original);
+        .contains("working copy of " + original);
     assertThat(log.events(session)).noneMatch(Changed.class::isInstance);
     assertThat(database.query("SELECT string_agg(tablename, ' ') FROM pg_publication_tables"))
         .doesNotContain(name[1]);

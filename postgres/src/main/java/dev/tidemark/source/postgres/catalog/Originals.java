@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds the table of which another is a working copy, as pg_repack and pg-osc make them. The
- * triggers note that when they see the copy made, in copies.sql. Such a copy is held back while its
- * original's name is excluded, or Tidemark's role may not read that.
+ * triggers note that when they see the copy made, in lineage.sql. Such a copy is held back until
+ * {@code include} names it.
  *
  * <p>Two kinds have no note, and are known by having most of a table's columns or its row type: one
  * that an extension keeps under that table's id, which is always held back, and one that is older
@@ -61,12 +61,11 @@ public final class Originals {
               SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = a.attname)) > count(*)
             FROM pg_attribute a WHERE attrelid = o.oid AND attnum > 0 AND NOT attisdropped))
       UNION ALL
-      SELECT noted.schema, noted."table", noted.closed IS TRUE AND (o.oid <> c.oid AND readable) IS NOT TRUE
+      SELECT noted.schema, noted."table", true
       FROM pg_proc f, jsonb_to_recordset(obj_description(f.oid, 'pg_proc')::jsonb -> 'of')
-        noted (schema text, "table" text, closed boolean, if_replaced boolean)
+        noted (schema text, "table" text, if_replaced boolean)
         LEFT JOIN LATERAL (
-          SELECT t.oid, has_any_column_privilege(@reader@, t.oid, 'SELECT') AND has_schema_privilege(@reader@, s.oid, 'USAGE') AS readable
-          FROM pg_class t JOIN pg_namespace s ON s.oid = t.relnamespace
+          SELECT t.oid FROM pg_class t JOIN pg_namespace s ON s.oid = t.relnamespace
           WHERE s.nspname = noted.schema::name AND t.relname = noted."table"::name OFFSET 0) o ON true
       WHERE proname = @note_name@ AND pronamespace = to_regnamespace('@name@')
         AND CASE WHEN o.oid IS NULL THEN noted.if_replaced IS NULL

@@ -15,7 +15,7 @@ import java.util.List;
 /** The SQL that makes a pipeline's objects, or brings those of an earlier release up to date. */
 final class InstallationScript {
   /** Rises whenever nodes need something that earlier scripts did not make. */
-  static final int VERSION = 8;
+  static final int VERSION = 9;
 
   /** Follows {@code SELECT}. Tidemark's large objects are in no schema, and bear a comment. */
   static final String UNLINK_LEDGER =
@@ -39,6 +39,7 @@ final class InstallationScript {
           "receipts.sql",
           "latest.sql",
           "commands.sql",
+          "strays.sql",
           "types.sql",
           "describe.sql",
           "announce.sql",
@@ -52,6 +53,7 @@ final class InstallationScript {
           "spares.sql",
           "selection.sql",
           "copies.sql",
+          "lineage.sql",
           "partitions.sql",
           "changes.sql",
           "moves.sql",
@@ -119,6 +121,8 @@ final class InstallationScript {
             .replace("@originals@", Originals.sql("reader"))
             .replace("@note_name@", Originals.NOTE_NAME)
             .replace("@name_parts@", Originals.NAME_PARTS)
+            .replace("@stray_grants@", StrayGrants.SQL)
+            .replace("@slot_holder@", StrayGrants.SLOT_HOLDER)
             .replace("@version@", Integer.toString(VERSION))
             .replace("@spares@", Integer.toString(Names.SPARE_PUBLICATIONS))
             .replace("@clash@", ConflictingPublication.SQL)

@@ -90,7 +90,6 @@ BEGIN
     PERFORM @name@.latest('@name@.watch_schemas_of(%L)', (created || renamed)::text);
   END IF;
   PERFORM @name@.announce_missed(renamed), @name@.note_renames(renamed) WHERE renamed <> '{}';
-  PERFORM @name@.latest('@name@.note_births(%L)', created::text) WHERE created <> '{}';
   IF moved <> '{}' THEN
     attached := @name@.latest('@name@.unpublished(%L, %L)', moved::text, altered::text);
   END IF;
@@ -124,6 +123,7 @@ DECLARE
   namespaces oid[];
   extensions oid[];
   granted boolean;
+  stack text;
 BEGIN
   IF TG_TAG = 'GRANT' AND @name@.own_command() THEN
     RETURN;
@@ -131,6 +131,9 @@ BEGIN
     PERFORM @name@.latest('@name@.note_trigger(%s)', objid::text) FROM pg_event_trigger_ddl_commands()
     WHERE @name@.has_secret();
     RETURN;
+  ELSIF TG_TAG !~ '^(ALTER|GRANT)' THEN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    PERFORM @name@.note_births(TG_TAG IN ('CREATE TABLE AS', 'SELECT INTO'), stack);
   END IF;
   SELECT array_agg(DISTINCT objid) FILTER (WHERE object_type = 'table' AND command_tag !~ '^ALTER'),
     array_agg(DISTINCT objid) FILTER (WHERE object_type = 'table' AND TG_TAG ~ '^ALTER'),

@@ -1,8 +1,9 @@
 -- Notes which tables are working copies of an excluded table, or of one that Tidemark's role may not read.
--- No catalog keeps that, and only the command that makes the copy shows it. Originals.java reads the notes.
+-- lineage.sql finds them, and Originals.java reads the notes. A note holds its table back until
+-- source.include names that, whatever becomes of the original.
 --
--- A note is the comment of an empty function, as that survives a crash and is in no publication. It goes by
--- the copy's name, so it also survives a dump. It has that name, and in "of" those of the originals.
+-- A note is the comment of an empty function, as that survives a crash and is in no publication. A dump changes
+-- ids, so it bears the copy's name, and follows each rename. The originals' names, in "of", are for the operator.
 
 CREATE OR REPLACE FUNCTION @name@.note_name(nspname name, relname name) RETURNS name
 LANGUAGE sql IMMUTABLE AS $$ SELECT @note_name@ $$;
@@ -29,10 +30,10 @@ CREATE OR REPLACE FUNCTION @name@.copy_exists(note jsonb) RETURNS boolean LANGUA
 CREATE OR REPLACE FUNCTION @name@.note_copy(nspname name, relname name, originals jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-  statement CONSTANT text := format(
-    CASE WHEN originals IS NULL THEN 'DROP FUNCTION IF EXISTS @name@.%I'
-         ELSE 'CREATE OR REPLACE FUNCTION @name@.%1$I() RETURNS void LANGUAGE sql AS ''''; COMMENT ON FUNCTION @name@.%1$I IS %2$L' END,
-    @name@.note_name(nspname, relname), jsonb_build_object('schema', nspname, 'table', relname, 'of', originals));
+  holder CONSTANT name := @name@.note_name(nspname, relname);
+  statement CONSTANT text := CASE WHEN originals IS NULL THEN format('DROP FUNCTION IF EXISTS @name@.%I', holder)
+    ELSE @name@.empty_function('CREATE OR REPLACE', holder) || format('COMMENT ON FUNCTION @name@.%I IS %L',
+      holder, jsonb_build_object('schema', nspname, 'table', relname, 'of', originals)) END;
 BEGIN
   BEGIN
     PERFORM @name@.run(statement);
@@ -47,14 +48,46 @@ EXCEPTION WHEN OTHERS THEN
   END IF;
 END $$;
 
--- What a copy of this table would note. Null if the table's rows may come out.
+-- A temporary table's note is its id in a setting, as no other session can read it.
+CREATE OR REPLACE FUNCTION @name@.note_temporary_copy(copy oid) RETURNS void
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  copies CONSTANT oid[] := @name@.notes('temporary_copies') || copy;
+BEGIN
+  PERFORM set_config('@name@.temporary_copies', string_agg(oid::text, ' '), false) FROM pg_class WHERE oid = ANY (copies);
+END $$;
+
+-- The tables under a view or a materialized one, at any depth.
+CREATE OR REPLACE FUNCTION @name@.under_view(relation oid) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN ARRAY(
+    WITH RECURSIVE used (id) AS (
+      SELECT relation
+      UNION
+      SELECT refobjid FROM used JOIN pg_rewrite r ON ev_class = id AND ev_type = '1'
+        JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass)
+    SELECT c.oid @user_tables@ AND c.oid = ANY (ARRAY(TABLE used)) AND c.relkind IN ('r', 'p'));
+END $$;
+
+-- What a copy of this table or view would note. Null if its rows may come out.
 CREATE OR REPLACE FUNCTION @name@.as_original(relation oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   reader CONSTANT oid := @name@.capture_role();
+  own record;
 BEGIN
-  IF @name@.published(relation) IS NOT NULL
-     OR NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind IN ('r', 'p')) THEN
+  SELECT relkind, relpersistence, jsonb_build_object('schema', nspname, 'table', relname) AS entry INTO own
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation AND relkind IN ('r', 'p', 'v', 'm');
+  IF NOT FOUND THEN
+    RETURN NULL;
+  ELSIF own.relkind IN ('v', 'm') THEN
+    RETURN (SELECT jsonb_agg(one) FROM unnest(@name@.under_view(relation)) id, jsonb_array_elements(@name@.as_original(id)) one);
+  ELSIF own.relpersistence = 't' THEN
+    RETURN CASE WHEN relation = ANY (@name@.notes('temporary_copies')) THEN jsonb_build_array(own.entry) END;
+  -- A table stays published when the role loses its right, and for a while when it is excluded.
+  ELSIF @name@.published(relation) IS NOT NULL AND @name@.may_read(reader, relation)
+        AND NOT @name@.listed(relation, 'exclude') THEN
     RETURN NULL;
   END IF;
   RETURN coalesce(
@@ -63,12 +96,11 @@ BEGIN
        JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
      WHERE @name@.listed(id, 'exclude')),
     CASE WHEN @name@.is_copy(relation) THEN @name@.held_for(relation) END,
-    (SELECT jsonb_build_array(jsonb_build_object('schema', nspname, 'table', relname, 'closed', true))
-     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-     WHERE c.oid = relation AND NOT EXISTS (
-       WITH RECURSIVE family (member) AS (
-         SELECT relation UNION ALL SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = member)
-       SELECT FROM family WHERE @name@.may_read(reader, member))));
+    CASE WHEN NOT EXISTS (
+        WITH RECURSIVE family (member) AS (
+          SELECT relation UNION ALL SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = member)
+        SELECT FROM family WHERE @name@.may_read(reader, member))
+      THEN jsonb_build_array(own.entry || '{"closed": true}') END);
 END $$;
 
 -- The originals for whose sake the table is held back, as a note has them.
@@ -78,10 +110,10 @@ DECLARE
   reader CONSTANT oid := @name@.capture_role();
 BEGIN
   RETURN (
-    SELECT jsonb_agg(DISTINCT jsonb_build_object('schema', tied.nspname, 'table', tied.relname, 'closed', NOT excluded))
-    FROM pg_class c, LATERAL (@originals@ OFFSET 0) tied, LATERAL (SELECT EXISTS (
-      SELECT FROM @name@.patterns('exclude') WHERE tied.nspname || '.' || tied.relname LIKE as_like)) matched (excluded)
-    WHERE c.oid = relation AND (held OR excluded));
+    SELECT jsonb_agg(DISTINCT jsonb_build_object('schema', tied.nspname, 'table', tied.relname))
+    FROM pg_class c, LATERAL (@originals@ OFFSET 0) tied
+    WHERE c.oid = relation AND (held OR EXISTS (
+      SELECT FROM @name@.patterns('exclude') WHERE tied.nspname || '.' || tied.relname LIKE as_like)));
 END $$;
 
 -- Adds to a table's note. False if the original's rows may come out, or if the copy's cannot.
@@ -99,150 +131,10 @@ BEGIN
   RETURN FOUND;
 END $$;
 
--- The share of the original's column names that the copy has.
-CREATE OR REPLACE FUNCTION @name@.overlap(copy oid, original oid) RETURNS float8 LANGUAGE sql STABLE AS $$
-  SELECT avg(EXISTS (SELECT FROM pg_attribute WHERE attrelid = copy AND attname = a.attname)::int)::float8
-  FROM pg_attribute a WHERE attrelid = original AND attnum > 0 AND NOT attisdropped $$;
-
--- The names, without their schemas, that stand in this SQL after the regular expression "lead".
-CREATE OR REPLACE FUNCTION @name@.names_in(source text, lead text) RETURNS name[] LANGUAGE plpgsql IMMUTABLE AS $$
-DECLARE
-  word CONSTANT text := $re$(?:"(?:[^"]|"")+"|[^][:space:]"'.,;():[]+)$re$;
-BEGIN
-  RETURN ARRAY(
-    SELECT DISTINCT CASE WHEN hit[1] ^@ '"' THEN replace(substr(left(hit[1], -1), 2), '""', '"') ELSE lower(hit[1]) END
-    FROM regexp_matches(source COLLATE "C", format('%s(?:%2$s[[:space:]]*[.][[:space:]]*)*(%2$s)', lead, word), 'gi') hit);
-END $$;
-
--- The tables, in any schema, that have one of those names.
-CREATE OR REPLACE FUNCTION @name@.tables_named(source text, lead text) RETURNS oid[]
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-  names CONSTANT name[] := @name@.names_in(source, lead);
-BEGIN
-  RETURN ARRAY(SELECT c.oid @user_tables@ AND c.relname = ANY (names) AND c.relkind IN ('r', 'p'));
-END $$;
-
--- Whether the statement may read tables that it does not name: by a view, a user's function or a prepared query.
-CREATE OR REPLACE FUNCTION @name@.reads_indirectly(statement text) RETURNS boolean
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-  names CONSTANT name[] := @name@.names_in(statement, '');
-BEGIN
-  RETURN 'execute' = ANY (names)
-    OR EXISTS (SELECT FROM pg_class WHERE relname = ANY (names) AND relkind = 'v' AND oid >= 16384)
-    OR EXISTS (SELECT FROM pg_proc WHERE proname = ANY (names) AND oid >= 16384 AND provolatile <> 'i'
-                 AND pronamespace <> '@name@'::regnamespace);
-END $$;
-
--- The tables that this transaction has read, or has taken a definition from. It keeps that lock to its end.
-CREATE OR REPLACE FUNCTION @name@.tables_read() RETURNS oid[] LANGUAGE plpgsql STABLE SET jit = off AS $$
-DECLARE
-  locked CONSTANT oid[] := ARRAY(
-    SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('AccessShareLock', 'RowShareLock'));
-BEGIN
-  RETURN ARRAY(SELECT c.oid @user_tables@ AND c.oid = ANY (locked) AND c.relkind IN ('r', 'p'));
-END $$;
-
--- An empty table is a template to whatever is not named after it.
-CREATE OR REPLACE FUNCTION @name@.is_template(original oid, copy oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT NOT EXISTS (SELECT FROM pg_class c, LATERAL (@name_parts@) parts
-                     WHERE c.oid = copy AND part IN (o.relname::text, o.oid::text))
-    AND pg_relation_size(original) = 0 AND NOT o.relhassubclass
-  FROM pg_class o WHERE o.oid = original $$;
-
--- The tables that a new one was made from. "command" may have other statements too, and lacks the text of one
--- in an SQL function. The transaction may have locked a table for other reasons. So a lock counts alone only
--- where the text does not show what a query reads.
-CREATE OR REPLACE FUNCTION @name@.made_from(copy oid, by_query boolean, command text) RETURNS oid[]
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-  own_name CONSTANT text COLLATE "C" := (SELECT replace(lower(relname), '"', '""') FROM pg_class WHERE oid = copy);
-  statement text;
-  named oid[];
-  originals oid[];
-BEGIN
-  IF by_query THEN
-    -- A semicolon in a literal or a comment ends no statement.
-    SELECT string_agg(hit[1], ';') INTO statement
-    FROM regexp_matches(command COLLATE "C", $re$(?:'[^']*'|--[^\n]*|/[*][^*]*[*]/|[^;'])+$re$, 'g') hit
-    WHERE CASE WHEN strpos(lower(hit[1]), own_name) > 0 THEN copy = ANY (@name@.tables_named(hit[1], '')) END;
-    originals := @name@.tables_read();
-    IF statement IS NOT NULL AND NOT @name@.reads_indirectly(statement) THEN
-      named := @name@.tables_named(statement, '');
-      originals := ARRAY(SELECT unnest(originals) INTERSECT SELECT unnest(@name@.family(named)));
-    END IF;
-    -- Nobody has withheld a table that is merely outside source.include, so a report on it is no copy.
-    originals := ARRAY(
-      SELECT id FROM unnest(originals) id WHERE CASE WHEN id <> copy THEN @name@.overlap(copy, id) > 0.5
-        OR @name@.listed(id, 'include') OR NOT @name@.as_original(id) @> '[{"closed": true}]' END);
-  ELSE
-    named := CASE WHEN strpos(command, 'SQL function "') > 0 THEN @name@.tables_read()
-                  WHEN strpos(lower(command COLLATE "C"), 'like') > 0 THEN @name@.tables_named(command, 'like[[:space:]]*') END;
-    originals := ARRAY(SELECT id FROM unnest(named) id WHERE CASE WHEN id <> copy AND @name@.overlap(copy, id) = 1
-                   THEN @name@.as_original(id) IS NOT NULL END);
-    -- Last, as it takes long in a large migration.
-    IF originals <> '{}' THEN
-      originals := ARRAY(SELECT unnest(originals) INTERSECT SELECT unnest(@name@.tables_read()));
-    END IF;
-  END IF;
-  RETURN ARRAY(
-    SELECT id FROM unnest(originals) id WHERE NOT @name@.is_template(id, copy)
-    UNION
-    SELECT c.oid @user_tables@ AND c.oid = ANY (ARRAY(
-      SELECT t.typrelid FROM pg_attribute a JOIN pg_type own ON own.oid = atttypid, pg_type t
-      WHERE attrelid = copy AND attnum > 0 AND t.oid IN (own.oid, own.typelem) AND t.typrelid <> 0)));
-END $$;
-
-CREATE OR REPLACE FUNCTION @name@.note_births(created oid[]) RETURNS void
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-  born record;
-  stack text;
-BEGIN
-  GET DIAGNOSTICS stack = PG_CONTEXT;
-  FOR born IN
-    SELECT c.oid, nspname, relname, EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
-      WHERE objid = c.oid AND command_tag IN ('CREATE TABLE AS', 'SELECT INTO')) AS by_query
-    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (created) AND NOT relispartition
-  LOOP
-    PERFORM @name@.note_copy(born.nspname, born.relname, NULL)
-    WHERE @name@.noted_originals(born.nspname, born.relname) IS NOT NULL;
-    PERFORM @name@.latest('@name@.tie_copy(%s, %s)', born.oid::text, id::text)
-    FROM unnest(@name@.made_from(born.oid, born.by_query, concat(stack, ';', current_query()))) id;
-  END LOOP;
-END $$;
-
--- A tool that lists the copy's columns itself shows the tie only by the trigger that keeps the copy up to date.
--- It makes that before it fills the copy. A table that has been written to is in use, and stays.
-CREATE OR REPLACE FUNCTION @name@.note_trigger(made oid) RETURNS void
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-  original CONSTANT oid := (SELECT tgrelid FROM pg_trigger WHERE oid = made);
-  copy oid;
-  leaves oid[];
-BEGIN
-  IF @name@.as_original(original) IS NULL THEN
-    RETURN;
-  END IF;
-  FOR copy IN
-    SELECT c.oid FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid, pg_class c
-    WHERE t.oid = made AND c.oid <> original AND NOT c.relispartition AND c.oid = ANY (@name@.tables_named(
-      replace(prosrc || ' ' || encode(tgargs, 'escape'), E'\\000', ' '), ''))
-  LOOP
-    CONTINUE WHEN @name@.overlap(copy, original) <= 0.5;
-    leaves := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (copy || @name@.family(ARRAY[copy])) AND relkind = 'r');
-    CONTINUE WHEN EXISTS (SELECT FROM unnest(leaves) id WHERE NOT @name@.never_written(id));
-    CONTINUE WHEN NOT @name@.tie_copy(copy, original);
-    PERFORM @name@.unpublish_all(ARRAY(SELECT id FROM unnest(@name@.followed(leaves)) id WHERE NOT @name@.named_in_include(id)));
-  END LOOP;
-END $$;
-
 -- Being STABLE, this sees the tables under their former names.
 --
--- A new name ends a copy's note, as it would an exclusion, unless it is the original's. An excluded table that
--- has a copy is being swapped for that. If it has none but its new name has the former, the commit shows
--- whether another table has taken its place.
+-- A copy that is held back keeps its note. An excluded table that has a copy is being swapped for that. If it
+-- has none but its new name has the former, the commit shows whether another table has taken its place.
 CREATE OR REPLACE FUNCTION @name@.note_renames(renamed oid[]) RETURNS void
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
@@ -251,15 +143,15 @@ DECLARE
   kept jsonb;
 BEGIN
   FOR old IN
-    SELECT nspname, relname, object_names[1]::name AS new_schema, object_names[2]::name AS new_name,
+    SELECT c.oid, nspname, relname, object_names[1]::name AS new_schema, object_names[2]::name AS new_name,
       jsonb_build_object('schema', nspname, 'table', relname) AS entry, @name@.noted_originals(nspname, relname) AS originals
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, pg_identify_object_as_address('pg_class'::regclass, c.oid, 0)
     WHERE c.oid = ANY (renamed) AND relkind IN ('r', 'p') AND NOT relispartition
   LOOP
     CONTINUE WHEN (old.nspname, old.relname) = (old.new_schema, old.new_name);
     kept := CASE
-      WHEN old.originals IS NOT NULL AND (old.new_name = old.relname
-        OR old.originals @> jsonb_build_array(jsonb_build_object('table', old.new_name))) THEN old.originals
+      WHEN old.originals IS NOT NULL AND @name@.is_copy(old.oid)
+        OR old.originals @> '[{"if_replaced": true}]' THEN old.originals
       WHEN NOT old.nspname || '.' || old.relname LIKE ANY (excluded) THEN NULL
       WHEN EXISTS (SELECT FROM @name@.copy_notes() WHERE note -> 'of' @> jsonb_build_array(old.entry)
                    AND holder <> @name@.note_name(old.nspname, old.relname) AND @name@.copy_exists(note))

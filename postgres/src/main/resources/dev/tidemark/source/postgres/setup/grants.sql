@@ -1,24 +1,7 @@
-REVOKE ALL ON ALL ROUTINES IN SCHEMA @name@ FROM PUBLIC;
--- Default privileges may have opened the new schema to others. A former role keeps its rights while
--- it has the slot, as its nodes are still at work. It can read the marks in the log in any case.
-DO $$
-DECLARE
-  other text;
-BEGIN
-  FOR other IN
-    SELECT CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
-    FROM pg_namespace, aclexplode(nspacl || (
-      SELECT relacl FROM pg_class WHERE oid = '@name@.tidemark_state'::regclass))
-    WHERE nspname = '@name@' AND grantee <> nspowner AND NOT EXISTS (
-      SELECT FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-      WHERE slot_name = '@name@' AND usesysid = grantee)
-  LOOP
-    EXECUTE format('REVOKE ALL ON @name@.tidemark_state FROM %s', other);
-    EXECUTE format('REVOKE ALL ON SCHEMA @name@ FROM %s', other);
-  END LOOP;
-END $$;
+SELECT @name@.revoke_strays(NULL);
 GRANT USAGE ON SCHEMA @name@ TO @role@;
 GRANT SELECT ON @name@.tidemark_state TO @role@;
+GRANT SELECT, UPDATE ON SEQUENCE @name@.stamp_boot, @name@.stamp_pos TO @role@;
 GRANT EXECUTE ON FUNCTION @name@.version, @name@.guard, @name@.has_secret, @name@.accepted_guard,
   @name@.accept_guard, @name@.mark, @name@.probe, @name@.log_restart_point, @name@.describe, @name@.bytewise,
   @name@.describe_since, @name@.describe_all, @name@.initial, @name@.parts, @name@.unsettled, @name@.mine, @name@.running, @name@.ahead,

@@ -135,7 +135,7 @@ BEGIN
   PERFORM lo_create(id);
   PERFORM @name@.run(format(
     'COMMENT ON LARGE OBJECT %1$s IS ''@name@''; GRANT SELECT ON LARGE OBJECT %1$s TO PUBLIC;'
-    || 'ALTER LARGE OBJECT %1$s OWNER TO %2$s',
+    || 'ALTER LARGE OBJECT %1$s OWNER TO %2$s; SELECT @name@.revoke_strays(''{%1$s}'')',
     id, (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = '@name@')));
 END $$;
 

@@ -31,7 +31,9 @@ BEGIN
     RETURN false;
   END IF;
   IF NOT EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_walinspect') THEN
-    PERFORM @name@.run('CREATE EXTENSION pg_walinspect SCHEMA pg_catalog');
+    PERFORM @name@.run($sql$CREATE EXTENSION pg_walinspect SCHEMA pg_catalog;
+      SELECT @name@.revoke_strays(array_agg(objid)) FROM pg_extension e
+      JOIN pg_depend ON refclassid = e.tableoid AND refobjid = e.oid WHERE extname = 'pg_walinspect'$sql$);
   END IF;
   RETURN @name@.record_inspector() IS NOT NULL;
 EXCEPTION WHEN OTHERS THEN

@@ -80,8 +80,9 @@ CREATE OR REPLACE FUNCTION @name@.prepare_receipts() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF to_regclass('@name@.tidemark_scratch_receipts') IS NULL THEN
-    PERFORM @name@.run('CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (
-      pos bigint PRIMARY KEY, bound bigint) WITH (vacuum_truncate = false)');
+    PERFORM @name@.run($sql$CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (
+      pos bigint PRIMARY KEY, bound bigint) WITH (vacuum_truncate = false);
+      SELECT @name@.revoke_strays(ARRAY[to_regclass('@name@.tidemark_scratch_receipts')])$sql$);
   ELSIF NOT EXISTS (SELECT FROM pg_attribute
                     WHERE attrelid = to_regclass('@name@.tidemark_scratch_receipts') AND attname = 'bound') THEN
     -- Up to 0.7.0 there were no digests, and a row named the ledger.

@@ -122,8 +122,8 @@ BEGIN
     SELECT 'CREATE PUBLICATION %1$I WITH', @name@.spare_name() WHERE any_age) ways ORDER BY 1, random()
   LOOP
     BEGIN
-      PERFORM @name@.run(format(command || $sql$ (%2$s); SET LOCAL lock_timeout = '500ms';
-        CREATE FUNCTION @name@.%1$I() RETURNS void LANGUAGE sql AS ''$sql$, spare, @name@.publication_options()));
+      PERFORM @name@.run(format(command || $sql$ (%2$s); SET LOCAL lock_timeout = '500ms';$sql$,
+        spare, @name@.publication_options()) || @name@.empty_function('CREATE', spare));
       PERFORM @name@.add_to(spare, relation);
       RETURN true;
     EXCEPTION WHEN lock_not_available OR duplicate_function OR internal_error THEN

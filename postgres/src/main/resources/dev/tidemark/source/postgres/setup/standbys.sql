@@ -2,7 +2,6 @@
 -- are replicated, take no row lock, leave no dead rows, and are in no publication of tables.
 CREATE SEQUENCE IF NOT EXISTS @name@.stamp_boot;
 CREATE SEQUENCE IF NOT EXISTS @name@.stamp_pos;
-GRANT SELECT, UPDATE ON SEQUENCE @name@.stamp_boot, @name@.stamp_pos TO @role@;
 
 -- A standby's pg_current_snapshot() lists no running transactions. This works them out, and gives
 -- the snapshot in the same form with them, or null if it cannot be sure.

@@ -168,7 +168,8 @@ END $$;
 -- "end" must have told that it has left its name before "new", and "unlogged" needs "path".
 CREATE OR REPLACE FUNCTION @name@.event_triggers()
 RETURNS TABLE (name text, event text, tags text, handler text) LANGUAGE sql IMMUTABLE AS $$ VALUES
-  ('@name@_start', 'ddl_command_start', 'ALTER TABLE, ALTER FOREIGN TABLE, ALTER TYPE', 'on_ddl'),
+  ('@name@_start', 'ddl_command_start', 'ALTER TABLE, ALTER FOREIGN TABLE, ALTER TYPE, '
+     'CREATE TABLE AS, SELECT INTO', 'on_ddl'),
   ('@name@_drop', 'sql_drop', NULL, 'on_ddl'),
   ('@name@_end', 'ddl_command_end', 'ALTER TABLE, ALTER TYPE, ALTER DOMAIN, ALTER SCHEMA, '
      'ALTER EXTENSION, ALTER INDEX, ALTER SEQUENCE, ALTER VIEW, CREATE VIEW, '

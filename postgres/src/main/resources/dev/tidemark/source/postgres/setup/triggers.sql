@@ -223,7 +223,9 @@ CREATE OR REPLACE FUNCTION @name@.on_ddl() RETURNS event_trigger
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET lock_timeout = '500ms' AS $$
 BEGIN
-  IF @name@.in_bulk() THEN
+  IF TG_TAG IN ('CREATE TABLE AS', 'SELECT INTO') AND TG_EVENT = 'ddl_command_start' THEN
+    PERFORM @name@.note_read_counts();
+  ELSIF @name@.in_bulk() THEN
     PERFORM @name@.handle(TG_EVENT, TG_TAG);
   ELSE
     PERFORM @name@.follow(TG_EVENT, TG_TAG);

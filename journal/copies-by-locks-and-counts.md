@@ -1,0 +1,58 @@
+# Working copies are known by locks and counts of reads
+
+## The problem
+
+[The second rule](working-copies.md) looked for the original's name in the command's text. [Four leaks](bugs/ordinary-copies-of-an-excluded-table-leaked.md) followed, and each had one shape:
+whatever the rule failed to understand counted as harmless. The rule is now the other way round. A lock ties a new table to its original unless something shows that it is not to blame.
+
+## Options
+
+| evidence | verdict |
+|---|---|
+| A better regular expression | Unicode escapes, nested comments and `standard_conforming_strings` come next, and each miss is a leak. |
+| Locks alone | Never misses a name. But a migration tool reads its own table of versions in the same transaction, and a foreign key takes the lock that `LIKE` does. |
+| Locks before and after the command | PostgreSQL has locked what a query names before the first trigger fires. |
+| The session's counts of reads, at the end alone | They include earlier transactions whose counts have not been flushed. |
+| **For a query: a lock, unless the counts before and after are equal (chosen)** | Scans and fetched blocks together, as a scan by `ctid` or of an index alone counts as no scan of the table. |
+| **For `LIKE`: a lock, and every column with its type (chosen)** | `LIKE` reads nothing, so counts say nothing. |
+| Turning parallel plans off, so that counts are always whole | It would slow the application's own large queries. |
+
+The text has one use left, which can only rule `LIKE` out: it shows a `CREATE TABLE`, and the letters `like` are nowhere in it. That spares plain tables a read of `pg_locks`, and keeps `pets (id, name, owner REFERENCES users)` flowing beside an excluded `users (id, name)`.
+
+## Where counts prove nothing
+
+- Parallel workers count for themselves, and a parallel `UNION ALL` gives whole tables to them. So every lock counts once the locked tables together reach `min_parallel_table_scan_size`, or a setting forces workers.
+- `track_counts` is off.
+- The query read a temporary table, which the transaction may have filled by `INSERT`.
+- The query gave no rows, as under `WITH NO DATA`. A locked table then counts if the copy has a column name of its that no table which was read has.
+
+The first costs honest tables: a migration that reads an excluded table of versions, and then makes a table from a large one by a query, has that table held back until `include` names it. Its rows were a gap in any case.
+
+## Notes
+
+A note still bears the copy's name, as a dump changes ids. But it follows every rename, and nothing about the original ends it. A temporary table's note is its id in a setting of the session.
+
+A trigger's function is text to the server too, so there the name must still be looked for. It is matched as words, with no grammar. Only a table to which the trigger's maker may insert is tied.
+
+## Cost
+
+On PostgreSQL 18, on a machine with a load of 60 to 70, so the figures are rough:
+
+| | 0.8.0 | now |
+|---|---|---|
+| 200 tables by `LIKE`, in one transaction | 4.0 s | 3.9 s |
+| 2,000 of them | 34 s | 63 s |
+| 2,000 with their own columns | 35 s | 33 s |
+| 200 by a query | 3.5 s | 4.3 s |
+| A temporary table with its own columns, made and dropped | 1.1 ms | 1.8 ms |
+| One by a query | 2.5 ms | 5.9 ms |
+
+`pg_locks` copies the whole lock table, so that part grows with the square of the tables in one transaction. It was a fifth of the time for 700 tables by `LIKE`, which take 7,000 locks, about all that stock settings allow. No function lists one session's locks.
+
+## What remains
+
+- A temporary table with its own columns that an earlier transaction filled is the application's copy, like any such table. `RESET ALL` forgets a session's notes.
+- A query on small tables can get workers if its cost is high. A table that only they read is missed if the statement names it, or the transaction had locked it before.
+- A function that only workers run takes its locks in those workers.
+
+**Test.** `WorkingCopiesIT`.
