@@ -2,13 +2,16 @@ package dev.tidemark.client;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The root of every table over time, whether or not it is selected. The schemas topic tells of each
@@ -18,7 +21,11 @@ import java.util.Set;
 final class Roots {
   private record Version(long pos, Optional<Root> root) {}
 
-  private final Map<String, Deque<Version>> newestFirst = new HashMap<>();
+  /**
+   * By table and placement. Two placements can be in different shards, and so come in any order.
+   */
+  private final Map<String, NavigableMap<Integer, Deque<Version>>> newestFirst = new HashMap<>();
+
   private final Map<String, Root> placed = new HashMap<>();
 
   /** Takes a record of the schemas topic. One lane speaks for all, so that they are in order. */
@@ -28,7 +35,9 @@ final class Roots {
     }
     Version version = new Version(schema.number("pos"), top(schema));
     Deque<Version> versions =
-        newestFirst.computeIfAbsent(schema.text("table"), unused -> new ArrayDeque<>(1));
+        newestFirst
+            .computeIfAbsent(schema.text("table"), unused -> new TreeMap<>())
+            .computeIfAbsent(LaneId.of(schema).placement(), unused -> new ArrayDeque<>(1));
     Version last = versions.peekFirst();
     if (last == null || !last.root.equals(version.root) || last.pos > version.pos) {
       versions.addFirst(version);
@@ -43,7 +52,7 @@ final class Roots {
   }
 
   Optional<Root> at(String table, long pos) {
-    return versions(table).stream()
+    return versions(table)
         .filter(version -> version.pos <= pos)
         .findFirst()
         .map(Version::root)
@@ -52,7 +61,7 @@ final class Roots {
 
   /** The last that a table of this name has had, up to this position. */
   Optional<Root> lastUpTo(String table, long pos) {
-    return versions(table).stream()
+    return versions(table)
         .filter(version -> version.pos <= pos)
         .flatMap(version -> version.root.stream())
         .findFirst()
@@ -68,9 +77,13 @@ final class Roots {
     return tables;
   }
 
-  private Collection<Version> versions(String table) {
-    Deque<Version> versions = newestFirst.get(table);
-    return versions == null ? List.of() : versions;
+  private Stream<Version> versions(String table) {
+    return newestFirst
+        .getOrDefault(table, Collections.emptyNavigableMap())
+        .descendingMap()
+        .values()
+        .stream()
+        .flatMap(Deque::stream);
   }
 
   private static Optional<Root> top(Json json) {

@@ -2,6 +2,7 @@ package dev.tidemark.output;
 
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Alteration;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param earlySeq only in a schema record: the first early record that it describes
  * @param earlyShape only in a schema record: that of early records, if it is not the capture's
  * @param alteration only in a schema record: what the lane's rows undergo as this shape begins
+ * @param attachment only in a schema record: how the table hangs now. The capture's may be that of
+ *     the rows in its topic.
  */
 public record Lane(
     Capture capture,
@@ -28,9 +31,20 @@ public record Lane(
     int epoch,
     long earlySeq,
     @Nullable Shape earlyShape,
-    @Nullable Alteration alteration) {
+    @Nullable Alteration alteration,
+    @Nullable Attachment attachment) {
   public Lane(Capture capture, int index, long freshSeq, @Nullable ShardProgress lastReport) {
-    this(capture, index, freshSeq, lastReport, List.of(), 0, 0, null, null);
+    this(
+        capture,
+        index,
+        freshSeq,
+        lastReport,
+        List.of(),
+        0,
+        0,
+        null,
+        null,
+        capture.shape().attachment());
   }
 
   public Lane(Capture capture, int index, long freshSeq) {
@@ -53,21 +67,63 @@ public record Lane(
             present,
             earlySeq,
             earlyShape,
-            alteration);
+            alteration,
+            attachment);
   }
 
   public Lane withRelations(List<Long> gone) {
     return new Lane(
-        capture, index, freshSeq, lastReport, gone, epoch, earlySeq, earlyShape, alteration);
+        capture,
+        index,
+        freshSeq,
+        lastReport,
+        gone,
+        epoch,
+        earlySeq,
+        earlyShape,
+        alteration,
+        attachment);
   }
 
   public Lane describingEarly(long fromSeq, @Nullable Shape shape) {
     return new Lane(
-        capture, index, freshSeq, lastReport, relations, epoch, fromSeq, shape, alteration);
+        capture,
+        index,
+        freshSeq,
+        lastReport,
+        relations,
+        epoch,
+        fromSeq,
+        shape,
+        alteration,
+        attachment);
   }
 
   public Lane altered(Alteration by) {
     return new Lane(
-        capture, index, freshSeq, lastReport, relations, epoch, earlySeq, earlyShape, by);
+        capture,
+        index,
+        freshSeq,
+        lastReport,
+        relations,
+        epoch,
+        earlySeq,
+        earlyShape,
+        by,
+        attachment);
+  }
+
+  public Lane attached(@Nullable Attachment now) {
+    return new Lane(
+        capture,
+        index,
+        freshSeq,
+        lastReport,
+        relations,
+        epoch,
+        earlySeq,
+        earlyShape,
+        alteration,
+        now);
   }
 }

@@ -72,7 +72,7 @@ public final class SchemaJson {
       capture.sinkKey().ifPresent(key -> json.put(QUALIFIED_KEY, key.qualified()));
     }
     describe(capture.shape(), json);
-    nameParents(capture.shape().attachment(), json);
+    nameParents(lane.attachment(), json);
     if (lane.earlyShape() != null) {
       describe(lane.earlyShape(), json.putObject("early"));
     }

@@ -514,7 +514,7 @@ final class LaneOutput {
     boolean alike =
         shape.columns().equals(early.shape().columns()) && shape.key().equals(early.shape().key());
     long base = isInherited() && count instanceof Count.GivenUp given ? given.seqBase() : 0;
-    emitter.schema(own, alike ? null : early.shape(), base);
+    emitter.schema(own.attached(early.shape().attachment()), alike ? null : early.shape(), base);
   }
 
   private void jump() {

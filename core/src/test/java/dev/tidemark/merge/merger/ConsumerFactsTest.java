@@ -15,6 +15,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.RollCall;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
@@ -27,7 +28,9 @@ import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
+import dev.tidemark.output.SchemaJson;
 import dev.tidemark.source.Description;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -262,6 +265,24 @@ class ConsumerFactsTest extends MutedOutput {
     commit(altered(new Shape(old.name(), RELATION, old.layout(), old.columns(), key, List.of())));
 
     assertThat(told).containsExactly("schema from early 1", "schema from early 1");
+  }
+
+  @Test
+  void anAttachThatBringsANewCopyNamesTheParentsAtItsCommit() {
+    goLive();
+    Shape old = CAPTURE.shape();
+    List<Integer> key = old.key().isEmpty() ? List.of(0) : List.of();
+    Attachment attachment =
+        new Attachment(70, "1", false, true, List.of(new TableName("public", "ledger")));
+    commit(
+        altered(
+            new Shape(old.name(), RELATION, old.layout(), old.columns(), key, List.of())
+                .withAttachment(attachment)));
+
+    Recorder out = new Recorder(CAPTURE);
+    SchemaJson.write(described, 1, pos, out);
+    assertThat(out.values().getFirst())
+        .contains("\"parents\":[{\"schema\":\"public\",\"name\":\"ledger\"}]");
   }
 
   @Test
