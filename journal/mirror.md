@@ -51,7 +51,7 @@ The mirror reopens its subscription with the new name instead, and the client no
 ## Dropped partitions
 
 BillingMirror copied their rows into one table of JSON, where no query of the root found them. The mirror renames the table, which costs nothing, and leaves it under its root.
-The price is that rows count twice if a user moves them to other partitions before the drop.
+The price is that rows count twice if a user moves them to other partitions before the drop. [The rules for that](kept-tables-in-the-mirror.md) came later.
 
 ## Verifying
 

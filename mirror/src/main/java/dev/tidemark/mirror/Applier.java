@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,15 @@ final class Applier {
   private static final int NEW_TABLES_PER_CUT = 400;
 
   private static final Duration LEAST_REST = Duration.ofSeconds(1);
+
+  /** What a cut has done for one of the {@link Groups}. */
+  private sealed interface Outcome {
+    record Shown() implements Outcome {}
+
+    record Waiting() implements Outcome {}
+
+    record Refused(String why) implements Outcome {}
+  }
 
   private final MirrorOptions options;
   private final Workshop shop;
@@ -43,6 +53,7 @@ final class Applier {
     this.shop = shop;
     this.log = log;
     dropped = new DroppedTables(shop);
+    shop.records().takeOver();
     lastCut = shop.records().pos();
     for (Records.Saved table : shop.records().tables()) {
       saved.put(table.name(), table);
@@ -87,8 +98,17 @@ final class Applier {
     if (cut != null) {
       List<Member> members = members(cut);
       boolean mayLackPartitions = members.stream().anyMatch(Applier::isUnknown);
+      LiveTables live = new LiveTables(cut);
+      Set<String> rootsOfLive = dropped.rootsOfLive(live);
       newTables = 0;
-      Groups.of(members).forEach(group -> publish(group, mayLackPartitions));
+      for (List<Member> group : Groups.of(members)) {
+        note(
+            group,
+            publish(
+                group,
+                mayLackPartitions,
+                () -> new Publication(shop, dropped, live, rootsOfLive, group)));
+      }
       lastCut = cut.pos();
     }
     tables.values().forEach(MirrorTable::store);
@@ -177,10 +197,13 @@ final class Applier {
         && position.root().isEmpty();
   }
 
-  private void publish(List<Member> group, boolean mayLackPartitions) {
+  private Outcome publish(
+      List<Member> group, boolean mayLackPartitions, Supplier<Publication> publications) {
     long start = System.nanoTime();
-    if (group.stream().anyMatch(member -> member.table().retryNanos - start > 0)) {
-      return;
+    Optional<MirrorTable> resting =
+        group.stream().map(Member::table).filter(table -> table.retryNanos - start > 0).findFirst();
+    if (resting.isPresent()) {
+      return new Outcome.Refused(String.valueOf(resting.get().status.error()));
     }
     boolean isNewFamily =
         group.stream().anyMatch(member -> member.root() != null)
@@ -190,32 +213,42 @@ final class Applier {
     if (!group.stream().allMatch(Member::isReady)
         || (isNewFamily && mayLackPartitions)
         || (news > 0 && newTables >= NEW_TABLES_PER_CUT)) {
-      group.forEach(member -> note(member, waitingState(member), errorOf(member)));
-      return;
+      return new Outcome.Waiting();
     }
     newTables += news;
-    Publication publication = new Publication(shop, dropped, group);
+    Publication publication = publications.get();
     publication.storeWhatCannotBeAppliedFromMemory();
     List<Holdings> before = group.stream().map(member -> member.table().holdings).toList();
     Optional<MirrorException> refusal =
         publication.hasWork() ? shop.database().attempt(publication::run) : Optional.empty();
+    if (refusal.isEmpty()) {
+      group.forEach(member -> member.table().forgetBuffered());
+      publication.news().forEach(log);
+      return new Outcome.Shown();
+    }
+    long now = System.nanoTime();
+    for (int index = 0; index < group.size(); index++) {
+      MirrorTable table = group.get(index).table();
+      table.holdings = before.get(index);
+      table.retryNanos = now + LEAST_REST.toNanos() + REST_PER_TRY * (now - start);
+    }
+    return new Outcome.Refused(String.valueOf(refusal.get().getMessage()));
+  }
+
+  /** Every name gets its state here at every cut, so that none can keep that of an earlier one. */
+  private void note(List<Member> group, Outcome outcome) {
     Set<String> roots =
         group.stream()
             .filter(Member::isExact)
             .map(member -> String.valueOf(member.root()))
             .collect(Collectors.toSet());
-    long now = System.nanoTime();
-    for (int index = 0; index < group.size(); index++) {
-      Member member = group.get(index);
-      MirrorTable table = member.table();
-      if (refusal.isPresent()) {
-        table.holdings = before.get(index);
-        table.retryNanos = now + LEAST_REST.toNanos() + REST_PER_TRY * (now - start);
-        note(member, TableStatus.BLOCKED, refusal.get().getMessage());
-      } else {
-        table.forgetBuffered();
-        boolean exact = member.isExact() || roots.contains(table.name);
-        note(member, exact ? TableStatus.EXACT : goneState(member), errorOf(member));
+    for (Member member : group) {
+      boolean exact = member.isExact() || roots.contains(member.table().name);
+      switch (outcome) {
+        case Outcome.Shown _ ->
+            note(member, exact ? TableStatus.EXACT : goneState(member), errorOf(member));
+        case Outcome.Waiting _ -> note(member, waitingState(member), errorOf(member));
+        case Outcome.Refused(String why) -> note(member, TableStatus.BLOCKED, why);
       }
     }
   }
@@ -255,7 +288,11 @@ final class Applier {
     MirrorTable lost = table(name);
     shop.records().disinherit(name);
     lost.holdings.lanes().forEach(rows -> PendingRows.drop(shop.database(), rows));
-    lost.holdings = Holdings.NONE.under(lost.holdings.lastRoot());
+    Optional.ofNullable(lost.holdings.storage())
+        .map(Storage::parent)
+        .map(root -> table(root.toString()))
+        .ifPresent(root -> root.status = root.status.then(TableStatus.WAITING, null, lastCut));
+    lost.holdings = lost.holdings.with(null).withLanes(List.of());
     lost.status = TableStatus.NEW;
     dropped.releaseFrom(Name.parse(name));
     for (MirrorTable table : tables.values()) {
@@ -284,7 +321,7 @@ final class Applier {
     if (!shop.records().lost().isEmpty()) {
       return false;
     }
-    shop.database().commit();
+    shop.records().commit();
     return true;
   }
 }

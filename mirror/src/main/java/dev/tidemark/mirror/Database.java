@@ -14,7 +14,13 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 
-/** One connection to the target. Any call may throw {@link MirrorException}. */
+/**
+ * One connection to the target. Any call may throw {@link MirrorException}.
+ *
+ * <p>It is always within a transaction, as each commit begins the next. A pooler therefore leaves
+ * it one session of the server, with its settings and its advisory lock, and lends that to nobody
+ * else.
+ */
 final class Database implements AutoCloseable {
   private static final int OLDEST_VERSION = 14;
 
@@ -30,7 +36,7 @@ final class Database implements AutoCloseable {
       SET row_security = off; SET statement_timeout = 0; SET work_mem = '64MB'; SET jit = off;
       SET enable_seqscan = off; SET enable_bitmapscan = off; SET plan_cache_mode = force_generic_plan;
       SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
-      SET default_transaction_isolation = 'read committed'; SET quote_all_identifiers = off
+      SET quote_all_identifiers = off
       """;
 
   interface RowReader<T> {
@@ -57,11 +63,13 @@ final class Database implements AutoCloseable {
       if (unchecked(() -> connection.getMetaData().getDatabaseMajorVersion()) < OLDEST_VERSION) {
         throw new MirrorException("the target must be PostgreSQL " + OLDEST_VERSION + " or later");
       }
-      run(VALUE_SETTINGS.replace(" SET", "; SET") + "; " + SESSION_SETTINGS);
       unchecked(() -> {
         connection.setAutoCommit(false);
         return true;
       });
+      run("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+      run(VALUE_SETTINGS.replace(" SET", "; SET") + "; " + SESSION_SETTINGS);
+      commit();
     } catch (MirrorException e) {
       close();
       throw e;
@@ -147,11 +155,7 @@ final class Database implements AutoCloseable {
   }
 
   void commit() {
-    endCopy();
-    unchecked(() -> {
-      connection.commit();
-      return true;
-    });
+    run("COMMIT AND CHAIN");
   }
 
   /** What has not been committed is lost. */

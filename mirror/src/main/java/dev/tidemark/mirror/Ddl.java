@@ -56,8 +56,8 @@ final class Ddl {
       } else {
         table = table.storage().indexed().contains(column.name()) ? table.unindexed() : table;
         retypes.add(
-            "ALTER %1$s TYPE %2$s USING (%3$s)::%2$s"
-                .formatted(name, column.type(), Sql.textOf(name)));
+            "ALTER %s TYPE %s USING (%s)::%s"
+                .formatted(name, column.type(), Sql.textOf(name), Types.uncut(column.type())));
       }
     }
     if (!retypes.isEmpty()) {

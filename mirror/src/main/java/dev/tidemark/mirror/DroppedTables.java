@@ -4,15 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.client.Change;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the rows that the pipeline took back, each table's in a table of the schema {@code
- * tidemark_dropped}. A partition's stay under its root for as long as its columns fit.
+ * tidemark_dropped}. {@link KeptPartitions} decides which of them stand under a root.
  *
  * <p>These tables are the user's to drop, so they are looked up afresh each time.
  */
@@ -22,23 +27,59 @@ final class DroppedTables {
   /** Leaves room for a number within a name's 63 bytes. */
   private static final int NAME_BYTES = 50;
 
+  /** One that stands under a root, or is yet to. */
+  record Kept(TableId id, Storage storage) {}
+
   private final Workshop shop;
 
   DroppedTables(Workshop shop) {
     this.shop = shop;
   }
 
-  /** Returns what the name still holds once its ended lanes' rows have been moved here. */
-  Holdings keepEnded(String name, Holdings holdings) {
-    Holdings left = holdings;
-    for (List<LaneRows> lanes = oldestEnded(left); !lanes.isEmpty(); lanes = oldestEnded(left)) {
-      boolean takesTable = lanes.stream().anyMatch(LaneRows::stored);
-      keep(name, takesTable ? left.storage() : null, lanes, left.lastRoot());
-      List<LaneRows> others = new ArrayList<>(left.lanes());
+  /**
+   * Moves the rows of the name's ended lanes here.
+   *
+   * @param staysInUse whether another table or a root has the name now
+   * @param releasedNames as {@link Holdings#releasedNames}, of its root
+   */
+  void keepEnded(
+      MirrorTable table,
+      boolean staysInUse,
+      Map<String, Long> releasedNames,
+      KeptPartitions partitions) {
+    while (table.holdings.haveEndedLanes()) {
+      Holdings holdings = table.holdings;
+      List<LaneRows> lanes = oldestEnded(holdings);
+      Storage storage = lanes.stream().anyMatch(LaneRows::stored) ? holdings.storage() : null;
+      Name root = holdings.lastRoot();
+      boolean wasUnderRoot = storage != null && root != null && root.equals(storage.parent());
+      if (storage != null) {
+        // What users have built on the table stays with its name.
+        StoredTable stored = new StoredTable(shop, storage);
+        if (!storage.hidden() && (staysInUse || stored.hasDependents())) {
+          storage = stored.hiddenCopy().storage();
+        } else {
+          holdings = holdings.with(null);
+        }
+      }
+      List<LaneRows> others = new ArrayList<>(holdings.lanes());
       lanes.forEach(others::remove);
-      left = (takesTable ? left.with(null) : left).withLanes(others);
+      table.holdings = holdings.withLanes(others);
+
+      LaneRows last = lanes.getLast();
+      LaneRows.End end = requireNonNull(last.end());
+      TableId id = new TableId(table.name, last.layout().identity(), root);
+      Settlement done = Settlement.of(shop, storage, lanes, last.layout(), nextName(table.name));
+      StoredTable kept = Ddl.hang(done.table(), null);
+      if (record(id, end, kept) && root != null) {
+        Set<String> doubtful = new HashSet<>(releasedNames.keySet());
+        doubtful.removeIf(name -> requireNonNull(releasedNames.get(name)) <= end.describedPos());
+        partitions.admit(
+            new Kept(id, kept.storage()),
+            end.origin(),
+            new KeptColumns(wasUnderRoot ? done.formerNames() : Map.of(), doubtful));
+      }
     }
-    return left;
   }
 
   /** The lanes of the earliest table or copy that has ended. */
@@ -60,40 +101,48 @@ final class DroppedTables {
             && one.layout().lanes() == other.layout().lanes());
   }
 
-  private void keep(
-      String name, @Nullable Storage storage, List<LaneRows> lanes, @Nullable Name root) {
-    LaneRows last = lanes.getLast();
-    LaneRows.End end = requireNonNull(last.end());
-    String identity = last.layout().identity();
-    Name kept =
-        new Name(SCHEMA, shortened(Name.parse(name).table()) + "_" + shop.records().nextNumber());
-    StoredTable table = Settlement.of(shop, storage, lanes, last.layout(), kept).table();
-    Database database = shop.database();
-    String same = "EXISTS (SELECT FROM tidemark_mirror.dropped WHERE identity = ?";
+  private Name nextName(String name) {
+    return new Name(
+        SCHEMA, shortened(Name.parse(name).table()) + "_" + shop.records().nextNumber());
+  }
+
+  /** Returns false, having dropped the table, if it has nothing to keep. */
+  private boolean record(TableId id, LaneRows.End end, StoredTable table) {
     // A name that is loaded again brings its whole history again.
     boolean repeats =
-        database.holds(same + " AND name = ? AND pos = ?)", identity, name, end.pos());
+        shop.database()
+            .holds(
+                "EXISTS (SELECT FROM tidemark_mirror.dropped WHERE identity = ? AND name = ? AND pos = ?)",
+                id.identity(),
+                id.name(),
+                end.pos());
     if ((repeats || table.isEmpty()) && Ddl.drop(table)) {
-      return;
+      return false;
     }
-    // A second copy of one table would count its rows twice.
-    boolean isFirst = !database.holds(same + " AND root IS NOT NULL)", identity);
-    database.run(
-        "INSERT INTO tidemark_mirror.dropped VALUES (?, ?, ?, ?, ?::regclass, ?, ?, ?)",
-        name,
-        root != null && isFirst ? root.toString() : null,
-        label(end.origin()),
-        end.pos(),
-        kept.sql(),
-        kept.sql(),
-        identity,
-        Records.json(Ddl.hang(table, null).storage()));
+    String storedAs = table.storage().name().sql();
+    shop.database()
+        .run(
+            "INSERT INTO tidemark_mirror.dropped VALUES (?, ?, ?, ?, ?::regclass, ?, ?, ?)",
+            id.name(),
+            Objects.toString(id.root(), null),
+            label(end.origin()),
+            end.pos(),
+            storedAs,
+            storedAs,
+            id.identity(),
+            Records.json(table.storage()));
+    return true;
   }
 
   /** The table has a whole copy again, so the rows that it had before are not its last. */
   void discardFormerCopies(String identity) {
-    for (StoredTable table :
-        find("identity = ? AND origin = ?", identity, label(Change.Origin.RECOPY))) {
+    for (Storage storage :
+        select(
+            DroppedTables::storage,
+            "identity = ? AND origin = ?",
+            identity,
+            label(Change.Origin.RECOPY))) {
+      StoredTable table = new StoredTable(shop, storage);
       if (!Ddl.drop(table)) {
         table.emptyAllBut(List.of());
       }
@@ -101,69 +150,84 @@ final class DroppedTables {
     forgetLost();
   }
 
-  /** That of the root's latest dropped partition. */
-  Optional<Layout> layoutUnder(Name root) {
-    return under(root).stream().map(table -> table.storage().layout()).reduce((_, later) -> later);
+  /** The roots that have a kept table which the source may have again. */
+  Set<String> rootsOfLive(LiveTables live) {
+
+    return shop
+        .database()
+        .list(
+            DroppedTables::id,
+            "SELECT name, identity, root FROM tidemark_mirror.dropped WHERE root IS NOT NULL")
+        .stream()
+        .filter(table -> live.find(table).isPresent())
+        .map(table -> String.valueOf(table.root()))
+        .collect(Collectors.toSet());
   }
 
-  void releaseFrom(Name root) {
-    under(root).forEach(table -> save(Ddl.hang(table, null)));
-  }
-
-  /** One whose rows do not fit the new types stays as it is. */
-  void reshapeUnder(Name root, Settlement example) {
-    for (StoredTable table : under(root)) {
-      Layout from = table.storage().layout();
-      Layout leaf = example.table().storage().layout();
-      Layout to = leaf.forKin(leaf.key(), from.lanes());
-      shop.database().attempt(() -> save(Ddl.reshape(table, example.forKin(from, to), to)));
-    }
-  }
-
-  /** One whose columns differ from the root's stays outside, unless it only lacks some. */
-  void hangUnder(Storage root) {
-    for (StoredTable table : under(root.name())) {
-      if (table.storage().parent() == null) {
-        shop.database()
-            .attempt(() -> save(Ddl.hang(withColumnsOf(root.layout(), table), root.name())));
-      }
-    }
-  }
-
-  /** A column that only the table has may be one of the missing ones, under its former name. */
-  private static StoredTable withColumnsOf(Layout root, StoredTable table) {
-    Layout own = table.storage().layout();
-    Layout from = own.forKin(own.key(), own.lanes());
-    Layout to = root.forKin(from.key(), from.lanes());
-    return to.columns().containsAll(from.columns())
-        ? Ddl.reshape(table, Reshaping.guessed(from, to), to)
-        : table;
-  }
-
-  private List<StoredTable> under(Name root) {
+  List<Kept> under(Name root) {
     forgetLost();
-    return find("root = ?", root.toString());
+    return select(DroppedTables::kept, "root = ?", root.toString());
+  }
+
+  /** Those under any root that may be the same table. */
+  List<Kept> earlierCopiesOf(Kept table) {
+    return select(
+            DroppedTables::kept,
+            "root IS NOT NULL AND stored_as <> ? AND (name = ? OR ? IN (identity, split_part(identity, '@', 1)))",
+            table.storage.name().sql(),
+            table.id.name(),
+            table.id.relation())
+        .stream()
+        .filter(other -> other.id.mayBe(table.id))
+        .toList();
+  }
+
+  /** Someone has dropped or renamed the root. They return to the one that is made in its place. */
+  void releaseFrom(Name root) {
+    under(root).forEach(table -> save(Ddl.hang(new StoredTable(shop, table.storage), null)));
+  }
+
+  void save(StoredTable table) {
+    shop.database()
+        .run(
+            "UPDATE tidemark_mirror.dropped SET details = ? WHERE stored_as = ?",
+            Records.json(table.storage()),
+            table.storage().name().sql());
+  }
+
+  void forgetRoot(Kept table, String note) {
+    shop.database()
+        .run(
+            "UPDATE tidemark_mirror.dropped SET root = NULL, note = ? WHERE stored_as = ?",
+            note,
+            table.storage.name().sql());
   }
 
   private void forgetLost() {
     shop.database().run("DELETE FROM tidemark_mirror.dropped WHERE " + Records.IS_LOST);
   }
 
-  private List<StoredTable> find(String condition, Object... values) {
+  /** By the positions at which they ended. */
+  private <T> List<T> select(Database.RowReader<T> reader, String condition, Object... values) {
     return shop.database()
         .list(
-            row -> new StoredTable(shop, Records.read(row.getString(1), Storage.class)),
-            "SELECT details FROM tidemark_mirror.dropped WHERE NOT (%s) AND %s ORDER BY pos"
-                .formatted(Records.IS_LOST, condition),
+            reader,
+            "SELECT * FROM tidemark_mirror.dropped WHERE %s AND NOT (%s) ORDER BY pos"
+                .formatted(condition, Records.IS_LOST),
             values);
   }
 
-  private void save(StoredTable table) {
-    shop.database()
-        .run(
-            "UPDATE tidemark_mirror.dropped SET details = ? WHERE stored_as = ?",
-            Records.json(table.storage()),
-            table.storage().name().sql());
+  private static Kept kept(ResultSet row) throws SQLException {
+    return new Kept(id(row), storage(row));
+  }
+
+  private static TableId id(ResultSet row) throws SQLException {
+    return new TableId(
+        row.getString("name"), row.getString("identity"), Name.parse(row.getString("root")));
+  }
+
+  private static Storage storage(ResultSet row) throws SQLException {
+    return Records.read(row.getString("details"), Storage.class);
   }
 
   private static String label(Change.Origin origin) {

@@ -1,8 +1,14 @@
 package dev.tidemark.mirror;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param storage null until the name has had rows, or an exact cut
  * @param lanes the oldest first. A stored row counts only if one of these claims its lane.
  * @param lastRoot the latest root that a table of this name has had
+ * @param releasedNames by name, the latest position at which a column was dropped, or renamed from
+ *     it. A root has those of its partitions.
  */
-record Holdings(@Nullable Storage storage, List<LaneRows> lanes, @Nullable Name lastRoot) {
-  static final Holdings NONE = new Holdings(null, List.of(), null);
+record Holdings(
+    @Nullable Storage storage,
+    List<LaneRows> lanes,
+    @Nullable Name lastRoot,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Long> releasedNames) {
+  static final Holdings NONE = new Holdings(null, List.of(), null, Map.of());
 
   Optional<LaneRows> open(int lane) {
     return lanes.stream().filter(rows -> rows.lane() == lane && rows.end() == null).findFirst();
@@ -38,15 +51,27 @@ record Holdings(@Nullable Storage storage, List<LaneRows> lanes, @Nullable Name 
   }
 
   Holdings with(@Nullable Storage other) {
-    return new Holdings(other, lanes, lastRoot);
+    return new Holdings(other, lanes, lastRoot, releasedNames);
   }
 
   Holdings withLanes(List<LaneRows> others) {
-    return new Holdings(storage, others, lastRoot);
+    return new Holdings(storage, others, lastRoot, releasedNames);
   }
 
   Holdings under(@Nullable Name root) {
-    return root == null ? this : new Holdings(storage, lanes, root);
+    return root == null ? this : new Holdings(storage, lanes, root, releasedNames);
+  }
+
+  Holdings releasing(Collection<String> names, long pos) {
+    Map<String, Long> all = new TreeMap<>(releasedNames);
+    names.forEach(name -> all.merge(name, pos, Math::max));
+    return new Holdings(storage, lanes, lastRoot, all);
+  }
+
+  Holdings releasingThoseOf(Holdings partition) {
+    Map<String, Long> all = new TreeMap<>(releasedNames);
+    partition.releasedNames.forEach((name, pos) -> all.merge(name, pos, Math::max));
+    return new Holdings(storage, lanes, lastRoot, all);
   }
 
   /** Null stands for no lane, in order to add or remove one. */

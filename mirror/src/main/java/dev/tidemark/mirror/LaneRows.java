@@ -1,5 +1,6 @@
 package dev.tidemark.mirror;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.client.Alteration;
 import dev.tidemark.client.Change;
 import java.util.ArrayList;
@@ -31,8 +32,15 @@ record LaneRows(
    */
   record Slot(@Nullable String name, @Nullable String fill) {}
 
-  /** The truncate that took the rows back. */
-  record End(Change.Origin origin, long pos) {}
+  /**
+   * The truncate that took the rows back.
+   *
+   * @param describedPos from where their last columns held; zero if that is not known
+   */
+  record End(
+      Change.Origin origin,
+      long pos,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long describedPos) {}
 
   static LaneRows of(int lane, Layout layout, boolean stored) {
     return new LaneRows(lane, layout, slotsOf(layout), stored, 0, null);

@@ -22,8 +22,7 @@ public final class Mirror {
    */
   private static final String LIMITS =
       """
-      SET idle_session_timeout = %1$d; SET idle_in_transaction_session_timeout = %1$d;
-      SET lock_timeout = '3s'
+      SET idle_in_transaction_session_timeout = %d; SET lock_timeout = '3s'
       """
           .formatted(SILENCE.toMillis());
 
@@ -78,7 +77,7 @@ public final class Mirror {
 
   private void refuseAnUnfitTarget(Database database) {
     refuseTheSource(database);
-    if (database.holds("current_setting('server_encoding') NOT IN ('UTF8', 'SQL_ASCII')")) {
+    if (database.holds("current_setting('server_encoding') <> 'UTF8'")) {
       throw new MirrorException("the target's encoding must be UTF8, which can hold any value");
     }
     new Records(database).exist(options.pipeline());

@@ -17,11 +17,24 @@ public final class MirrorException extends RuntimeException {
   /** A deadlock, and a wait for a lock that took too long. */
   private static final List<String> LOCK_STATES = List.of("40", "55P03");
 
+  /** A lack of disk, memory or locks, a cancelled statement, and a fault of the system. */
+  private static final List<String> RESOURCE_STATES = List.of("53", "57", "58");
+
   private final String state;
 
   MirrorException(String message) {
+    this(message, "");
+  }
+
+  private MirrorException(String message, String state) {
     super(message);
-    state = "";
+    this.state = state;
+  }
+
+  /** It has the state of a failure to serialize, and is likewise mended by starting again. */
+  static MirrorException overtaken() {
+    return new MirrorException(
+        "its last commit is not this mirror's, so it is read again", "40001");
   }
 
   /** It has no cause, as the driver's own message may quote a row. */
@@ -36,6 +49,11 @@ public final class MirrorException extends RuntimeException {
 
   boolean isOverALock() {
     return LOCK_STATES.stream().anyMatch(state::startsWith);
+  }
+
+  /** Whether the same statement may succeed later, with nothing changed in the tables. */
+  boolean mayPass() {
+    return isOverALock() || RESOURCE_STATES.stream().anyMatch(state::startsWith);
   }
 
   /** Whether a view or the like depends on what was to be dropped. */

@@ -2,6 +2,7 @@ package dev.tidemark.mirror;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.client.Alteration;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.Schema;
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the changes of one name, and stores them where no reader sees them. */
@@ -63,17 +65,28 @@ final class MirrorTable {
   void alter(Change change) {
     store(change.lane());
     Layout layout = layoutOf(change.schema());
+    Alteration alteration = requireNonNull(change.alteration());
+    holdings = holdings.releasing(releasedNames(alteration, layout), change.pos());
     holdings
         .open(change.lane())
-        .ifPresent(rows ->
-            holdings =
-                holdings.replace(rows, rows.altered(requireNonNull(change.alteration()), layout)));
+        .ifPresent(rows -> holdings = holdings.replace(rows, rows.altered(alteration, layout)));
+  }
+
+  /** A column that gets another type is among the dropped ones, but keeps its name. */
+  private static List<String> releasedNames(Alteration alteration, Layout next) {
+    Stream<String> dropped =
+        alteration.drop().stream()
+            .filter(name ->
+                next.column(name).isEmpty()
+                    || alteration.rename().containsValue(name)
+                    || alteration.add().containsKey(name));
+    return Stream.concat(dropped, alteration.rename().keySet().stream()).toList();
   }
 
   void truncate(Change change, boolean keepsRows) {
     if (keepsRows) {
       store(change.lane());
-      LaneRows.End end = new LaneRows.End(change.origin(), change.pos());
+      LaneRows.End end = new LaneRows.End(change.origin(), change.pos(), change.schema().pos());
       holdings
           .open(change.lane())
           .ifPresent(rows -> holdings = holdings.replace(rows, rows.ended(end)));

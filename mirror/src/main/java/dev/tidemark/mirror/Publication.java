@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -17,17 +18,33 @@ import java.util.stream.IntStream;
 final class Publication {
   private final Workshop shop;
   private final DroppedTables dropped;
+  private final KeptPartitions kept;
   private final List<Member> members;
+  private final Map<String, Member> byName = new HashMap<>();
 
-  /** The partitions whose columns may have changed, by the root that they had. */
-  private final Map<Name, Settlement> examples = new HashMap<>();
+  /** By root, what has become of its columns, where one of its partitions shows that. */
+  private final Map<Name, Reshaping> reshapings = new HashMap<>();
 
   private boolean movesTables;
 
-  Publication(Workshop shop, DroppedTables dropped, List<Member> members) {
+  /** {@code rootsOfLive} is as {@link DroppedTables#rootsOfLive}. */
+  Publication(
+      Workshop shop,
+      DroppedTables dropped,
+      LiveTables live,
+      Set<String> rootsOfLive,
+      List<Member> members) {
     this.shop = shop;
     this.dropped = dropped;
     this.members = members;
+    kept = new KeptPartitions(shop, dropped, live);
+    members.forEach(member -> byName.put(member.table().name, member));
+    movesTables = byName.keySet().stream().anyMatch(rootsOfLive::contains);
+  }
+
+  /** What an operator should know, once it has run. */
+  List<String> news() {
+    return kept.news();
   }
 
   /** Call it first, as the rest may be undone. */
@@ -42,8 +59,9 @@ final class Publication {
   }
 
   boolean hasWork() {
-    return members.stream()
-        .anyMatch(member -> !member.table().buffered().isEmpty() || isStale(member));
+    return movesTables
+        || members.stream()
+            .anyMatch(member -> !member.table().buffered().isEmpty() || isStale(member));
   }
 
   /** Whether its table needs more than the rows in memory. */
@@ -62,6 +80,11 @@ final class Publication {
 
   void run() {
     for (Member member : members) {
+      lastRootOf(member)
+          .ifPresent(
+              root -> root.holdings = root.holdings.releasingThoseOf(member.table().holdings));
+    }
+    for (Member member : members) {
       if (member.isLeftOut()) {
         continue;
       }
@@ -71,12 +94,15 @@ final class Publication {
         // The stored table goes on, and only some of its lanes were copied again.
         member.table().discard(rows -> rows.stored() && rows.end() != null);
       }
-      member.table().holdings = dropped.keepEnded(member.table().name, member.table().holdings);
       Optional<Layout> layout = member.layout();
+      if (member.table().holdings.haveEndedLanes()) {
+        keepEnded(member);
+      }
       if (member.needsOnlyRows()) {
         StoredTable table = storedOf(member).orElseThrow();
         member.table().buffered().forEach(rows -> rows.removeFrom(table));
         member.table().buffered().forEach(rows -> rows.addTo(table));
+        noteForItsRoot(member, member.table().holdings, Reshaping.none(table.storage().layout()));
       } else if (layout.isPresent()) {
         settle(member, layout.get());
       } else if (isStale(member)) {
@@ -88,23 +114,43 @@ final class Publication {
     }
   }
 
+  private Optional<MirrorTable> lastRootOf(Member member) {
+    return Optional.ofNullable(member.table().holdings.lastRoot())
+        .map(root -> byName.get(root.toString()))
+        .map(Member::table);
+  }
+
+  private void keepEnded(Member member) {
+    Name name = Name.parse(member.table().name);
+    dropped.keepEnded(
+        member.table(),
+        member.layout().isPresent()
+            || members.stream().anyMatch(other -> name.equals(other.root())),
+        lastRootOf(member).map(root -> root.holdings.releasedNames()).orElse(Map.of()),
+        kept);
+  }
+
   private void settle(Member member, Layout layout) {
     Holdings holdings = member.table().holdings;
-    Name parent = member.parent();
     if (holdings.storage() != null && !holdings.storage().layout().isOfATable()) {
       // A plain table has taken a root's name.
       release(holdings.storage().name());
     }
     Name name = Name.parse(member.table().name);
     Settlement done = Settlement.of(shop, holdings.storage(), holdings.lanes(), layout, name);
-    if (parent != null && parent.equals(member.root())) {
-      examples.putIfAbsent(parent, done);
-    }
+    done.ofColumns().ifPresent(reshaping -> noteForItsRoot(member, holdings, reshaping));
     List<LaneRows> lanes =
         IntStream.range(0, layout.lanes())
             .mapToObj(lane -> LaneRows.of(lane, layout, true))
             .toList();
     member.table().holdings = holdings.with(done.table().storage()).withLanes(lanes);
+  }
+
+  private void noteForItsRoot(Member member, Holdings before, Reshaping reshaping) {
+    Storage storage = before.storage();
+    if (storage != null && storage.parent() != null && storage.parent().equals(member.root())) {
+      reshapings.putIfAbsent(storage.parent(), reshaping);
+    }
   }
 
   /** Leaves an empty table with no identity, which may yet serve as a root. */
@@ -126,8 +172,9 @@ final class Publication {
     for (Member member : members) {
       Name name = Name.parse(member.table().name);
       if (member.layout().isEmpty()) {
+        kept.dismissLive(name);
         Optional.ofNullable(roots.get(name))
-            .or(() -> dropped.layoutUnder(name).filter(_ -> storedOf(member).isEmpty()))
+            .or(() -> kept.layoutUnder(name).filter(_ -> storedOf(member).isEmpty()))
             .ifPresent(leaf -> makeRoot(member, name, leaf));
       } else if (roots.containsKey(name)) {
         throw new MirrorException(
@@ -142,7 +189,8 @@ final class Publication {
     for (Member member : members) {
       if (member.layout().isEmpty() && storedOf(member).isPresent()) {
         Name name = Name.parse(member.table().name);
-        dropped.hangUnder(storedOf(member).orElseThrow().storage());
+        kept.hangUnder(
+            storedOf(member).orElseThrow().storage(), Optional.ofNullable(reshapings.get(name)));
         if (!roots.containsKey(name) && Ddl.drop(storedOf(member).orElseThrow())) {
           member.table().holdings = member.table().holdings.with(null);
         }
@@ -159,17 +207,12 @@ final class Publication {
       return;
     }
     Layout from = present.get().storage().layout();
-    Settlement example = examples.get(name);
-    Reshaping reshaping =
-        example == null ? Reshaping.guessed(from, layout) : example.forKin(from, layout);
+    Reshaping reshaping = reshapings.getOrDefault(name, Reshaping.guessed(from, layout));
     if (reshaping.keepsAllOf(from) && from.hasColumnsOf(layout)) {
       return;
     }
     release(name);
     save(member, Ddl.reshape(present.get().unindexed(), reshaping, layout));
-    if (example != null) {
-      dropped.reshapeUnder(name, example);
-    }
   }
 
   /** Takes every partition from the root. */
@@ -179,7 +222,7 @@ final class Publication {
         save(member, Ddl.hang(storedOf(member).orElseThrow(), null));
       }
     }
-    dropped.releaseFrom(root);
+    kept.releaseFrom(root);
   }
 
   private Optional<StoredTable> storedOf(Member member) {

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The mirror's own tables, in the target's schema {@code tidemark_mirror}. */
 final class Records {
-  private static final int VERSION = 1;
 
   /**
    * For a row that names a table: it has been dropped or renamed, and another may have its name.
@@ -38,10 +38,25 @@ final class Records {
       """
           .formatted(Database.VALUE_SETTINGS);
 
+  /** From version 1, which {@link #TABLES} makes and release 0.8.0 has left. */
+  private static final String UPGRADE =
+      """
+      ALTER TABLE tidemark_mirror.cut ADD commits bigint NOT NULL DEFAULT 0;
+      ALTER TABLE tidemark_mirror.dropped ADD note text;
+      UPDATE tidemark_mirror.cut SET version = 2
+      """;
+
+  /** An earlier release has left out the members that it did not have. */
+  private static final JsonMapper JSON =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+
   /** A row of {@code tables}. */
   record Saved(String name, Holdings holdings, TableStatus status) {}
 
   private final Database database;
+
+  /** How many the target had when this last read or wrote it. */
+  private long commits;
 
   Records(Database database) {
     this.database = database;
@@ -53,8 +68,7 @@ final class Records {
       return false;
     }
     if (!database.holds(
-        "EXISTS (SELECT FROM tidemark_mirror.cut c WHERE to_jsonb(c) ->> 'version' = ?)",
-        Integer.toString(VERSION))) {
+        "EXISTS (SELECT FROM tidemark_mirror.cut c WHERE to_jsonb(c) ->> 'version' IN ('1', '2'))")) {
       throw new MirrorException(
           "another program or a later release made the target's schema tidemark_mirror;"
               + " use another database");
@@ -70,8 +84,26 @@ final class Records {
   void create(String pipeline) {
     StoredTable.createSchema(database, "tidemark_mirror");
     database.run(TABLES);
-    database.run(
-        "INSERT INTO tidemark_mirror.cut (pipeline, version) VALUES (?, ?)", pipeline, VERSION);
+    database.run("INSERT INTO tidemark_mirror.cut (pipeline, version) VALUES (?, 1)", pipeline);
+  }
+
+  /** Call it before reading what is to be written to. It upgrades the tables if need be. */
+  void takeOver() {
+    if (database.number("SELECT version FROM tidemark_mirror.cut") == 1) {
+      database.run(UPGRADE);
+    }
+    commits = database.number("SELECT commits FROM tidemark_mirror.cut FOR UPDATE");
+  }
+
+  /** Throws unless the target's last commit is the one that this transaction goes on from. */
+  void commit() {
+    if (database.run(
+            "UPDATE tidemark_mirror.cut SET commits = commits + 1 WHERE commits = ?", commits)
+        != 1) {
+      throw MirrorException.overtaken();
+    }
+    database.commit();
+    commits++;
   }
 
   long nextNumber() {
@@ -172,12 +204,12 @@ final class Records {
   }
 
   static String json(Object value) {
-    return JsonMapper.shared().writeValueAsString(value);
+    return JSON.writeValueAsString(value);
   }
 
   static <T> T read(String json, Class<T> type) {
     try {
-      return JsonMapper.shared().readValue(json, type);
+      return JSON.readValue(json, type);
     } catch (JacksonException e) {
       throw new MirrorException("the details of a table in tidemark_mirror are damaged");
     }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * How a stored table's columns become others.
@@ -12,6 +13,11 @@ import java.util.Optional;
  * @param fills by new name, what the table's rows have in a column that is added, unless NULL
  */
 record Reshaping(Map<String, String> names, Map<String, String> fills) {
+
+  static Reshaping none(Layout layout) {
+    return new Reshaping(
+        layout.names().stream().collect(Collectors.toMap(name -> name, name -> name)), Map.of());
+  }
 
   /** As the alters say that a lane of the stored table has had. */
   static Reshaping of(Layout from, LaneRows lane, Layout to) {
@@ -48,25 +54,6 @@ record Reshaping(Map<String, String> names, Map<String, String> fills) {
       next.ifPresent(column -> names.put(old.name(), column.name()));
     }
     return new Reshaping(names, Map.of());
-  }
-
-  /**
-   * What a partition's reshaping means for its root, or for a partition that was dropped. A column
-   * that the source has rewritten is dropped and added in the partition, but here it stays.
-   */
-  Reshaping forKin(Layout leafFrom, Layout leafTo, Layout kin, Layout to) {
-    Map<String, String> own = new HashMap<>(guessed(leafFrom, leafTo).names);
-    own.values().removeAll(names.values());
-    own.putAll(names);
-    own.keySet().retainAll(kin.names());
-    for (String name : kin.names()) {
-      if (!leafFrom.names().contains(name) && !own.containsValue(name)) {
-        own.put(name, name);
-      }
-    }
-    own.values().retainAll(leafTo.names());
-    kin.laneColumn().ifPresent(old -> to.laneColumn().ifPresent(next -> own.put(old, next)));
-    return new Reshaping(own, fills);
   }
 
   boolean keepsAllOf(Layout from) {

@@ -1,14 +1,18 @@
 package dev.tidemark.mirror;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stored table that has been brought up to date with its pending rows and alters.
  *
  * @param from the layout that it had
+ * @param goesOn whether the rows that it had were altered, and not replaced by a new copy
  */
-record Settlement(StoredTable table, Layout from, Reshaping reshaping) {
+record Settlement(StoredTable table, Layout from, Reshaping reshaping, boolean goesOn) {
 
   /**
    * Gives the table these lanes' rows and this layout, and shows it under the name.
@@ -53,12 +57,34 @@ record Settlement(StoredTable table, Layout from, Reshaping reshaping) {
     lanes.forEach(rows -> PendingRows.drop(shop.database(), rows));
 
     table = table.indexed();
-    return new Settlement(named ? table : Ddl.rename(table, name), from, reshaping);
+    return new Settlement(
+        named ? table : Ddl.rename(table, name), from, reshaping, !stored.isEmpty());
   }
 
-  /** The like of this partition's reshaping, for its root or a partition that was dropped. */
-  Reshaping forKin(Layout kin, Layout to) {
-    return reshaping.forKin(from, table.storage().layout(), kin, to);
+  /**
+   * What has become of the source's columns, which for a partition holds for its root too. Empty if
+   * neither ids nor alters tell. A column whose values the source has rewritten stays.
+   */
+  Optional<Reshaping> ofColumns() {
+    Layout to = table.storage().layout();
+    boolean hasIds =
+        from.identity().equals(to.identity())
+            && from.columns().stream().allMatch(column -> column.id() != 0);
+    if (!hasIds && !goesOn) {
+      return Optional.empty();
+    }
+    Map<String, String> names = new HashMap<>(Reshaping.guessed(from, to).names());
+    names.values().removeAll(reshaping.names().values());
+    names.putAll(reshaping.names());
+    from.laneColumn().ifPresent(names::remove);
+    return Optional.of(new Reshaping(names, reshaping.fills()));
+  }
+
+  /** By column, the name that it had before, where that is known. */
+  Map<String, String> formerNames() {
+    Map<String, String> former = new HashMap<>();
+    ofColumns().ifPresent(known -> known.names().forEach((old, next) -> former.put(next, old)));
+    return former;
   }
 
   /** They differ only if the table went while one lane had failed. */

@@ -12,7 +12,8 @@ import java.util.function.UnaryOperator;
  * Adds rows to one of the mirror's tables, and removes them.
  *
  * <p>A row is found through the index on its key, or for a keyless table on a hash of its values.
- * It is then compared byte for byte, as SQL's equality takes 1.0 for 1.00 and some types have none.
+ * It is then compared byte for byte, as SQL's equality takes 1.0 for 1.00, may depend on the
+ * target's locale, and is lacking for some types.
  */
 record StoredTable(Workshop shop, Storage storage) {
   /** An index's expression must fit in a page of the catalog. */
@@ -36,6 +37,25 @@ record StoredTable(Workshop shop, Storage storage) {
     if (database.holds("to_regnamespace(?) IS NULL", Sql.quote(schema))) {
       database.run("CREATE SCHEMA " + Sql.quote(schema));
     }
+  }
+
+  /** Another table with its rows, and with nothing that users have added. */
+  StoredTable hiddenCopy() {
+    StoredTable copy = createHidden(shop, storage.name().schema(), storage.layout());
+    List<String> names =
+        storage.layout().storedColumns().stream().map(Layout.Column::name).toList();
+    run(
+        "INSERT INTO %s SELECT %s FROM ONLY %s"
+            .formatted(copy.storage.name().sql(), Sql.quoteAll(names), storage.name().sql()));
+    return copy;
+  }
+
+  /** Whether a view or the like reads it. */
+  boolean hasDependents() {
+    return shop.database()
+        .holds(
+            "EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = ?::regclass AND deptype = 'n')",
+            storage.name().sql());
   }
 
   StoredTable with(Storage next) {
@@ -111,7 +131,7 @@ record StoredTable(Workshop shop, Storage storage) {
             held.apply(column) + " " + Types.equality(type(column)) + gone.apply(column));
       }
     }
-    if (!goesByKey() && !columns.isEmpty()) {
+    if (!columns.isEmpty()) {
       conditions.add(row(columns, held) + "::record *= " + row(columns, gone) + "::record");
     }
     storage
@@ -198,7 +218,7 @@ record StoredTable(Workshop shop, Storage storage) {
   }
 
   private String typed(UnaryOperator<String> cell, String column) {
-    return "(%s COLLATE \"default\")::%s".formatted(cell.apply(column), type(column));
+    return "(%s COLLATE \"default\")::%s".formatted(cell.apply(column), Types.uncut(type(column)));
   }
 
   private String type(String column) {

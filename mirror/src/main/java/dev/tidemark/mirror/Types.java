@@ -66,6 +66,16 @@ final class Types {
         : "tidemark_mirror.text_of(" + expression + ")";
   }
 
+  /**
+   * The type to cast a value to before it is stored. An explicit cast would cut a string that is
+   * too long, where the column refuses it.
+   */
+  static String uncut(String type) {
+    return type.replaceFirst("^(character varying|bit varying)\\(\\d+\\)", "$1")
+        .replaceFirst("^character\\(\\d+\\)", "bpchar")
+        .replaceFirst("^bit\\(\\d+\\)", "\"bit\"");
+  }
+
   /** Whether values pass from one to the other with no need to be printed and read. */
   static boolean differOnlyInLimit(String one, String other) {
     return unlimited(one).equals(unlimited(other));

@@ -24,6 +24,8 @@ final class FedMirror implements AutoCloseable {
   final List<String> log = new ArrayList<>();
   final Map<String, String> blobs = new HashMap<>();
 
+  int epoch = 1;
+
   private final MirrorOptions options;
   private final Database reader;
   private final List<Change> changes = new ArrayList<>();
@@ -59,6 +61,19 @@ final class FedMirror implements AutoCloseable {
     return new Schema("public." + table, "public", table, 0, all, key, lanes, identity);
   }
 
+  /** The schema as one that holds from the present position on. */
+  Schema fromNow(Schema schema) {
+    return new Schema(
+        schema.table(),
+        schema.schemaName(),
+        schema.tableName(),
+        pos,
+        schema.columns(),
+        schema.key(),
+        schema.lanes(),
+        schema.identity());
+  }
+
   /** Another connection to the target. */
   Database connect() {
     return new Database(options.target());
@@ -71,11 +86,21 @@ final class FedMirror implements AutoCloseable {
     }
     changes.clear();
     database = connect();
+    applier = start(database);
+  }
+
+  /** Another process takes the target over, commits and ends, unknown to this one. */
+  void runAnother() {
+    try (Database other = connect()) {
+      start(other);
+    }
+  }
+
+  private Applier start(Database target) {
     CopyWriter writer =
-        new CopyWriter(
-            database, (reference, out) -> out.write(blobs.get(reference).getBytes(UTF_8)));
-    Workshop shop = new Workshop(database, new Records(database), new Types(database), writer);
-    applier = new Applier(options, shop, log::add);
+        new CopyWriter(target, (reference, out) -> out.write(blobs.get(reference).getBytes(UTF_8)));
+    Workshop shop = new Workshop(target, new Records(target), new Types(target), writer);
+    return new Applier(options, shop, log::add);
   }
 
   /** The values are in the order of the schema's columns. A negative count removes copies. */
@@ -150,6 +175,21 @@ final class FedMirror implements AutoCloseable {
             above));
   }
 
+  /** From now on it is exact, and no longer under the root that it had. */
+  void detach(Schema schema, String root) {
+    positions.put(
+        schema.table(),
+        new TablePosition(
+            pos,
+            true,
+            TablePosition.State.LIVE,
+            Optional.of(schema),
+            OptionalLong.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(new Root("public", root))));
+  }
+
   /** The cuts from now on do not list the table. */
   void leaveOut(Schema schema) {
     positions.remove(schema.table());
@@ -160,7 +200,8 @@ final class FedMirror implements AutoCloseable {
     for (Schema schema : exact) {
       stands(schema, TablePosition.State.LIVE, null);
     }
-    assertThat(tries(new Cut(1, ++pos, 0, Map.copyOf(positions), OptionalLong.empty()))).isTrue();
+    assertThat(tries(new Cut(epoch, ++pos, 0, Map.copyOf(positions), OptionalLong.empty())))
+        .isTrue();
   }
 
   void commitWithNoCut() {

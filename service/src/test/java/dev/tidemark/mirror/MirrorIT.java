@@ -256,6 +256,15 @@ class MirrorIT {
   }
 
   @Test
+  void aTargetThatCountsBytesForCharactersIsRefused() {
+    server.execute("CREATE DATABASE bytes TEMPLATE template0 ENCODING 'SQL_ASCII' LOCALE 'C'");
+    CommandResult refused =
+        rig.run("mirror", "--to", server.url().replaceFirst("/[^/]*$", "/bytes"));
+    assertThat(refused.code()).isOne();
+    assertThat(refused.err()).contains("must be UTF8");
+  }
+
+  @Test
   void aRunningMirrorStopsOnceItsTargetIsSetUpAsTheSource() {
     try (TestMirror mirror = new TestMirror(rig, "late")) {
       JavaProcess process = mirror.start("public.fixed");

@@ -9,6 +9,7 @@ import static dev.tidemark.client.TablePosition.State.REPAIRING;
 import static dev.tidemark.client.TablePosition.State.RETIRED;
 import static dev.tidemark.mirror.FedMirror.schema;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.Alteration;
 import dev.tidemark.client.Schema;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the mirror makes of given changes and cuts, in a real database. */
 class MirrorTablesIT {
@@ -108,6 +111,82 @@ class MirrorTablesIT {
     mirror.row(table, 0, -1, "1.0", "{}", "(1,2)", "text", "\\303");
     mirror.cut();
     assertThat(mirror.rows("SELECT n, j FROM t")).containsExactly("(1.0,\"{ }\")", "(1.0,\"{ }\")");
+  }
+
+  @Test
+  void ofTwoKeysThatAreEqualInTheTargetOnlyTheOneWithTheSameTextIsRemoved() {
+    Schema table = schema("t", 1, ID, "1 id numeric");
+    for (String key : List.of("1.0", "1.00", "1.000")) {
+      mirror.row(table, 0, 1, key);
+    }
+    mirror.cut(table);
+    mirror.row(table, 0, -1, "1.00");
+    mirror.cut();
+    assertThat(mirror.rows("TABLE t")).containsExactly("(1.0)", "(1.000)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"character varying(3)", "character(3)", "bit(3)", "bit varying(3)"})
+  void aValueThatIsTooLongForItsColumnBlocksTheTableAndIsNotCut(String type) {
+    Schema table = schema("t", 1, NO_KEY, "1 v " + type);
+    mirror.row(table, 0, 1, "101");
+    mirror.cut(table);
+    mirror.row(table, 0, -1, "101");
+    mirror.row(table, 0, 1, "110");
+    mirror.commitWithNoCut();
+    mirror.cut();
+    mirror.row(table, 0, 1, "1111");
+    mirror.commitWithNoCut();
+    mirror.cut();
+    assertThat(mirror.status("t").state()).isEqualTo(TableStatus.BLOCKED);
+    assertThat(mirror.rows("TABLE t")).containsExactly("(110)");
+  }
+
+  @Test
+  void aMirrorCannotCommitOnceAnotherHas() {
+    Schema table = schema("t", 1, NO_KEY, "1 n integer");
+    mirror.cut(table);
+    mirror.runAnother();
+    mirror.row(table, 0, 1, 1L);
+    assertThatThrownBy(mirror::cut).hasMessageContaining("not this mirror's");
+    assertThat(mirror.rows("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void aConnectionIsNeverOutsideATransactionWhereAPoolerCouldLendItsSession() {
+    try (Database database = mirror.connect()) {
+      String state =
+          "SELECT state FROM pg_stat_activity WHERE backend_xmin IS NULL AND pid = "
+              + database.number("SELECT pg_backend_pid()");
+      database.commit();
+      assertThat(mirror.texts(state)).containsExactly("idle in transaction");
+    }
+  }
+
+  @Test
+  void aTableThatJoinsABlockedFamilyIsNoLongerExact() throws SQLException {
+    Schema joining = schema("three", 1, NO_KEY, "1 n integer");
+    mirror.stands(schema("one", 1, NO_KEY, "1 n integer"), LIVE, "t");
+    mirror.cut(joining);
+    try (Connection query = server.connect();
+        Statement statement = query.createStatement()) {
+      statement.execute("BEGIN; LOCK t IN ACCESS SHARE MODE");
+      mirror.stands(schema("two", 1, NO_KEY, "1 n integer"), LIVE, "t");
+      mirror.cut();
+      mirror.stands(joining, LIVE, "t");
+      mirror.row(joining, 0, 1, 1L);
+      mirror.cut();
+    }
+    assertThat(mirror.status("three").state()).isEqualTo(TableStatus.BLOCKED);
+  }
+
+  @Test
+  void aRootIsNotExactWhileAPartitionThatWasDroppedInTheTargetIsLoadedAgain() {
+    mirror.stands(schema("one", 1, NO_KEY, "1 n integer"), LIVE, "t");
+    mirror.cut();
+    mirror.execute("DROP TABLE one");
+    mirror.restart();
+    assertThat(mirror.rows("SELECT name FROM tidemark_mirror.tables WHERE exact")).isEmpty();
   }
 
   @Test
