@@ -22,7 +22,7 @@ The topic and its format are an `EventsTopic` in the capture, so they arrive in 
    What it owes is in the checkpoint.
 3. **A table's events have one writer and one partition.** So their order is the log's, for every key and for rows with none.
 4. **The records are a function of the journal,** and of the holes that a takeover has recorded with its commit.
-5. **`seq` rises by 1, except at a gap record or under a new `placement`.** A fresh copy does not make it jump.
+5. **`seq` rises by 1, except at a gap record or under a new `placement`.** A fresh copy does not make it jump, but [a loss in the table's own topic](bugs/lost-topic-reused-event-seqs.md) does.
 6. **The table's own records are the same with and without it.** A start that changes only the events topic ends no generation.
 7. **A lane with an events topic writes nothing to `early`.**
 8. **An events topic is never a table's own topic,** and only tables that the config gives one name share it.

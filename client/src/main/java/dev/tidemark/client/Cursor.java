@@ -219,7 +219,7 @@ final class Cursor {
         jump(change, doubtful);
       }
       if (history != null) {
-        history.add(this, row, changes);
+        history.add(this, row, laneRecord.place(), changes);
       } else if (!wantsEvents || change.isBusinessEvent()) {
         changes.add(change);
       }

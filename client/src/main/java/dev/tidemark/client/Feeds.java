@@ -77,7 +77,7 @@ final class Feeds {
     // Every table's events may lie in a partition of early.
     boolean keepsOffsets = formerTables == null || !selection.wantsEvents();
     savedOffsets = new HashMap<>(bookmark != null && keepsOffsets ? bookmark.offsets : Map.of());
-    history = selection.wantsHistory() ? new History(schemas, cursors.values()) : null;
+    history = selection.wantsHistory() ? new History(schemas, cursors, deliveredTo) : null;
   }
 
   private boolean hasSameTables(@Nullable Bookmark bookmark) {

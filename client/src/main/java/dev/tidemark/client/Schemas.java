@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,9 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Each lane's columns over time, from the schemas topic. */
 final class Schemas {
@@ -67,6 +71,24 @@ final class Schemas {
   /** The last early seq of each lane that has not been described since its last report. */
   private final Map<LaneId, Long> earlyEnds = new HashMap<>();
 
+  /** At this place, the lane's records up to {@code seq} equalled the source. */
+  record Live(SourcePosition place, LaneId lane, long seq, Schema schema) {}
+
+  /** Those that are yet to be taken. */
+  private final Queue<Live> lives = new PriorityQueue<>(Comparator.comparing(Live::place));
+
+  private final boolean keepsLives;
+
+  /** With {@code keepsLives}, the caller must go on taking them with {@link #takeLiveBelow}. */
+  Schemas(boolean keepsLives) {
+    this.keepsLives = keepsLives;
+  }
+
+  /** The earliest; null if there is none below the place. */
+  @Nullable Live takeLiveBelow(SourcePosition place) {
+    return lives.isEmpty() || lives.element().place.compareTo(place) >= 0 ? null : lives.remove();
+  }
+
   /** Takes the lane of a last report. */
   void ended(Json lane) {
     earlyEnds.put(LaneId.of(lane), lane.number("early_seq"));
@@ -107,6 +129,11 @@ final class Schemas {
             LaneReport.isReadable(json),
             schema,
             json.has("early") ? schema(json, json.object("early")) : schema);
+    if (keepsLives && json.has("live")) {
+      int epoch = json.has("epoch") ? (int) json.number("epoch") : 1;
+      SourcePosition place = new SourcePosition(epoch, schema.pos());
+      lives.add(new Live(place, LaneId.of(json), version.seq - 1, schema));
+    }
     // Both seqs begin at a jump, except that releases up to 0.6.0 can describe the early one first.
     Long earlyEnd = earlyEnds.remove(LaneId.of(json));
     if ((version.seq > 1 && version.seq == version.earlySeq)

@@ -42,7 +42,7 @@ public final class Subscription implements AutoCloseable {
   private final Topics.Identity identity;
   private final Selection selection;
   private final Progress progress;
-  private final Schemas schemas = new Schemas();
+  private final Schemas schemas;
   private final Roots roots = new Roots();
   private final List<SchemaTally> tallies = new ArrayList<>();
   private final Placements placements;
@@ -88,6 +88,7 @@ public final class Subscription implements AutoCloseable {
   Subscription(String pipeline, Topics topics, Selection selection, @Nullable Bookmark bookmark) {
     this.topics = topics;
     this.selection = selection;
+    schemas = new Schemas(selection.wantsHistory());
     finalEnds = new FinalEnds(topics);
     identity = topics.identity();
     if (bookmark != null) {

@@ -11,6 +11,8 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a consumer of history has set aside, whether it keeps up, restarts or starts late. */
 class HistoryTest {
@@ -104,6 +106,62 @@ class HistoryTest {
     renamed.truncate(0, "dropped");
     renamed.forget();
     assertEveryConsumerHas("DROPPED 1");
+  }
+
+  @Test
+  void heldRowsGoAtACopyThatEndsWithNoRecordThoughItsTableLaterGoesIncomplete() {
+    recopy(table, 2);
+    table.goLive();
+    script.report();
+    table.truncate(0, "incomplete");
+    table.forget();
+    assertEveryConsumerHas("INCOMPLETE 2");
+  }
+
+  @Test
+  void heldRowsGoOnlyOnceEveryLaneOfTheNewCopyIsLive() {
+    table.truncate(0);
+    table.forget();
+    List<Table> lanes = List.of(script.lane("s.u", 0, 2), script.lane("s.u", 1, 2));
+    lanes.forEach(lane -> lane.identify(7));
+    lanes.forEach(lane -> lane.state = "copying");
+    lanes.getFirst().insert(2);
+    lanes.getFirst().goLive();
+    assertEveryConsumerHas("RECOPY 1", "s.u 2");
+    lanes.getLast().goLive();
+    script.report();
+    lanes.forEach(lane -> lane.truncate(0, "incomplete"));
+    lanes.forEach(Table::forget);
+    assertEveryConsumerHas("INCOMPLETE 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heldRowsGoAtOnceIfTheNewNameIsLiveAlready(boolean restarts) {
+    Table renamed = script.table("s.u");
+    renamed.identify(7);
+    renamed.insert(1);
+    renamed.goLive();
+    catchUp();
+    if (restarts) {
+      script.resume(wanted());
+    }
+    table.truncate(0);
+    table.forget();
+    script.report();
+    renamed.truncate(0, "incomplete");
+    renamed.forget();
+    assertEveryConsumerHas("INCOMPLETE 1");
+  }
+
+  @Test
+  void rowsThatAreHeldAfterTheirLaneWasLiveStayHeld() {
+    table.goLive();
+    script.report();
+    recopy(table, 2);
+    table.truncate(0, "incomplete");
+    table.forget();
+    assertEveryConsumerHas("RECOPY 1", "INCOMPLETE 2");
   }
 
   @Test

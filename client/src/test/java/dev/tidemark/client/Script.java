@@ -74,17 +74,27 @@ final class Script {
     }
 
     void describe(String column, String format) {
+      describe(column, format, described);
+    }
+
+    /** Its copy ends here, with no record of its own. */
+    void goLive() {
+      state = "live";
+      describe("n", "json", described + json("'live':true,"));
+    }
+
+    private void describe(String column, String format, String more) {
       topics.append(
           new TopicPartition("p.schemas", 0),
           json(
               "{%s'version':1,'table':'%s','schema':'s','name':'t','placement':%d,'lane':%d,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
-              described, name, placement, lane, seq + 1, earlySeq + 1, pos, format, column),
+              more, name, placement, lane, seq + 1, earlySeq + 1, pos, format, column),
           FakeTopics.OWN);
     }
 
     /** Describes it with the source's id for it, which releases before 0.8.0 left out. */
     void identify(long relation) {
-      described = json("'relation':%d,", relation);
+      described = json("'relation':%d,'lanes':%d,", relation, lanes);
       describe("n", "json");
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param alteration only in a schema record: what the lane's rows undergo as this shape begins
  * @param attachment only in a schema record: how the table hangs now. The capture's may be that of
  *     the rows in its topic.
+ * @param live only in a schema record: whether the lane's copy or repair has ended there
  */
 public record Lane(
     Capture capture,
@@ -32,7 +33,8 @@ public record Lane(
     long earlySeq,
     @Nullable Shape earlyShape,
     @Nullable Alteration alteration,
-    @Nullable Attachment attachment) {
+    @Nullable Attachment attachment,
+    boolean live) {
   public Lane(Capture capture, int index, long freshSeq, @Nullable ShardProgress lastReport) {
     this(
         capture,
@@ -44,7 +46,8 @@ public record Lane(
         0,
         null,
         null,
-        capture.shape().attachment());
+        capture.shape().attachment(),
+        false);
   }
 
   public Lane(Capture capture, int index, long freshSeq) {
@@ -68,7 +71,8 @@ public record Lane(
             earlySeq,
             earlyShape,
             alteration,
-            attachment);
+            attachment,
+            live);
   }
 
   public Lane withRelations(List<Long> gone) {
@@ -82,7 +86,8 @@ public record Lane(
         earlySeq,
         earlyShape,
         alteration,
-        attachment);
+        attachment,
+        live);
   }
 
   public Lane describingEarly(long fromSeq, @Nullable Shape shape) {
@@ -96,7 +101,8 @@ public record Lane(
         fromSeq,
         shape,
         alteration,
-        attachment);
+        attachment,
+        live);
   }
 
   public Lane altered(Alteration by) {
@@ -110,7 +116,8 @@ public record Lane(
         earlySeq,
         earlyShape,
         by,
-        attachment);
+        attachment,
+        live);
   }
 
   public Lane attached(@Nullable Attachment now) {
@@ -124,6 +131,22 @@ public record Lane(
         earlySeq,
         earlyShape,
         alteration,
-        now);
+        now,
+        live);
+  }
+
+  public Lane goneLive() {
+    return new Lane(
+        capture,
+        index,
+        freshSeq,
+        lastReport,
+        relations,
+        epoch,
+        earlySeq,
+        earlyShape,
+        alteration,
+        attachment,
+        true);
   }
 }

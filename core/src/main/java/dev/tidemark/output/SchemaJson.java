@@ -65,6 +65,9 @@ public final class SchemaJson {
     if (lane.earlySeq() > 0) {
       json.put("early_seq", lane.earlySeq());
     }
+    if (lane.live()) {
+      json.put("live", true);
+    }
     if (lane.freshSeq() > 0) {
       json.put("fresh_seq", lane.freshSeq());
     }

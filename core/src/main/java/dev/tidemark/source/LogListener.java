@@ -28,7 +28,9 @@ public interface LogListener {
   void truncate(long relation);
 
   /**
-   * The table's definition changed here, or a change to it could not be delivered whole.
+   * The table's definition changed here, or a change to it could not be delivered whole. For such a
+   * change, {@code now} is a refusal under any name that the table has in this transaction, and
+   * {@code imagesChanged} is true.
    *
    * @param imagesChanged whether existing rows may now have other images, with no change logged
    */

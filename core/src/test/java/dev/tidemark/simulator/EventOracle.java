@@ -252,6 +252,13 @@ final class EventOracle {
     if (lane.state() == TableState.LIVE && lane.eventsTo() != null) {
       throw new AssertionError("live without events: " + lane);
     }
+    if (lane.events() != null
+        && id.lane() == 0
+        && pos < reportPos
+        && lane.parked() == null
+        && lane.state() != TableState.RETIRED) {
+      topics.requireWordOfAStop(id.table(), account.history, account.epoch, pos, reportPos);
+    }
     if (pos <= account.settledPos) {
       return;
     }

@@ -104,6 +104,23 @@ final class EventsTopicOracle {
                 topic(table).gaps));
   }
 
+  /** If the table has changed since its events stopped, a gap record must have said that. */
+  void requireWordOfAStop(TableName table, int history, int epoch, long eventsTo, long pos) {
+    database.allWrites(history, table).subMap(eventsTo, false, pos, true).keySet().stream()
+        .filter(at -> !hasAll(table, database.makerOf(history, at), at))
+        .findFirst()
+        .ifPresent(at ->
+            require(
+                topic(table)
+                    .gapsIn(epoch)
+                    .anyMatch(gap -> gap.from() <= eventsTo && eventsTo < gap.to()),
+                "the events of %s stop at %d with no word, and it has changed at %d: %s",
+                table,
+                eventsTo,
+                at,
+                topic(table).gaps));
+  }
+
   boolean hasAll(TableName table, int history, long pos) {
     Commit commit = new Commit(history, pos);
     return made(table, commit).equals(topic(table).changes.getOrDefault(commit, List.of()));

@@ -110,6 +110,8 @@ final class FamilyOracle implements Judge {
 
   private final Map<Integer, Set<LaneProgress.Gap>> shardGaps = new HashMap<>();
 
+  private final MovingEventsOracle eventsTopics = new MovingEventsOracle(edges);
+
   private final Followers followers = new Followers();
 
   FamilyOracle(World world, Database database, Setup setup, Oracle faults) {
@@ -146,6 +148,9 @@ final class FamilyOracle implements Judge {
         !sent.early() || (sent.event() != null) == setup.hasEvents(),
         "in the wrong topic: %s",
         sent);
+    if (sent.event() != null) {
+      eventsTopics.committed(sent);
+    }
     if (sent.isGap()) {
       EventsGap gap = sent.event().gap();
       gapRecords
@@ -326,6 +331,7 @@ final class FamilyOracle implements Judge {
     world.trace(report);
     followers.reported(report);
     labels.reported(report);
+    eventsTopics.reported(report);
     if (report.gap() != null) {
       report
           .gap()
@@ -427,9 +433,14 @@ final class FamilyOracle implements Judge {
 
   /** Each change above the position is one event, unless it lies in a gap that has a cause. */
   void checkEvents(long fromPos, Predicate<TableName> mayHaveGaps) {
-
-    gaps.forEach(
-        (table, own) -> require(mayHaveGaps.test(table), "%s has the gaps %s", table, own));
+    gaps.forEach((table, own) ->
+        require(
+            mayHaveGaps.test(table)
+                || own.stream().allMatch(gap -> eventsTopics.beginsAnotherTopic(table, gap)),
+            "%s has the gaps %s",
+            table,
+            own));
+    eventsTopics.check(database, fromPos, this::isInAShardsGap);
     events.forEach((event, told) -> {
       Database.Write write = database.writes(0, event.table()).get(event.pos());
       List<Database.Half> surplus = new ArrayList<>(told);
@@ -456,14 +467,23 @@ final class FamilyOracle implements Judge {
     boolean precedeTheLane =
         lacking == edges.halvesBeforeAnArrival.getOrDefault(List.of(table, pos), 0);
     return lacking == 0
-        || Stream.concat(
-                (setup.hasEvents() ? gapRecords : gaps).getOrDefault(table, Set.of()).stream(),
-                shardGaps.keySet().stream()
-                    .filter(_ -> hasLost || database.expiredMicros >= 0)
-                    .filter(shard ->
-                        followers.lacksALane(shard, table, pos)
-                            || (precedeTheLane && followers.lacksALane(shard, table, pos - 1)))
-                    .flatMap(shard -> shardGaps.get(shard).stream()))
+        || (setup.hasEvents() ? gapRecords : gaps)
+            .getOrDefault(table, Set.of()).stream()
+                .anyMatch(gap -> gap.from() < pos && pos <= gap.to())
+        || isInAShardsGap(table, pos, pos)
+        || (precedeTheLane && isInAShardsGap(table, pos, pos - 1));
+  }
+
+  private boolean isInAShardsGap(TableName table, long pos) {
+    return isInAShardsGap(table, pos, pos);
+  }
+
+  /** Such a gap stands only for a table that had no lane in that shard at {@code lanePos}. */
+  private boolean isInAShardsGap(TableName table, long pos, long lanePos) {
+    return (hasLost || database.expiredMicros >= 0)
+        && shardGaps.keySet().stream()
+            .filter(shard -> followers.lacksALane(shard, table, lanePos))
+            .flatMap(shard -> shardGaps.get(shard).stream())
             .anyMatch(gap -> gap.from() < pos && pos <= gap.to());
   }
 

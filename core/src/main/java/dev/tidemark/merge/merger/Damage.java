@@ -9,6 +9,10 @@ final class Damage {
   /** As {@link #abandon}, where consumers may have read records that Kafka no longer has. */
   static void loseOutput(LaneState lane, String cause, long soundPos) {
     abandon(lane, cause, soundPos);
+    if (lane.writesEvents()) {
+      // A failed lane obeys no start and passes no barrier, so its events may take another course.
+      lane.eventsWriter.skipStrays();
+    }
     lane.output.note(new Count.Lost(cause, lane.shard.pos(), true));
   }
 

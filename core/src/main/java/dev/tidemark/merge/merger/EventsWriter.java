@@ -17,7 +17,7 @@ final class EventsWriter {
   /**
    * A gap whose record is yet to be written.
    *
-   * @param lost whether Kafka has lost records of the topic
+   * @param lost whether the next seqs may have been used for other records
    */
   record Owed(long from, long to, boolean lost) {}
 
@@ -34,6 +34,9 @@ final class EventsWriter {
   private @Nullable Owed owed;
   private boolean isHandedOver;
   private @Nullable Lost lost;
+
+  /** Whether the lane's events have become {@link Events.Missing} in the present transaction. */
+  private boolean hasStopped;
 
   EventsWriter(LaneState lane, @Nullable Saved saved) {
     this.lane = lane;
@@ -79,6 +82,20 @@ final class EventsWriter {
     owe(from, to, false);
   }
 
+  /**
+   * Changes under the name may be no events from here on. That can last until an operator acts, so
+   * it gets a gap record at the commit, unless the lane follows a table by then.
+   */
+  void noteStop() {
+    lane.touch();
+    hasStopped = true;
+  }
+
+  /** Aborted records may bear the next seqs, and the lane will not make those records again. */
+  void skipStrays() {
+    owe(lane.shard.pos(), lane.shard.pos(), true);
+  }
+
   /** Only a gap record may follow a jump of the seq, even if no change is lacking. */
   void noteJump() {
     owe(lane.shard.pos(), lane.shard.pos());
@@ -104,6 +121,10 @@ final class EventsWriter {
 
   /** Ends the lane's events at the present position. */
   void release() {
+    if (hasStopped && lane.writesEvents() && lane.events() instanceof Events.Missing missing) {
+      owe(missing.to(), lane.shard.pos());
+    }
+    hasStopped = false;
     // Until the lane has a table, nothing says whether that will have an events topic.
     if (owed != null && lane.hasTable()) {
       Lane to = lane.table().events();

@@ -173,9 +173,17 @@ final class LaneLifecycle {
     }
     takeName(lane, relation, created.afterALoss(), created.namesake());
     if (lane.output.count() instanceof Count.Lost lost) {
-      lane.note(new Events.Block(relation));
       lane.stop(lost.reason());
-    } else if (lane.events().following() && !lane.isOf(relation)) {
+      if (created.capture().events() == null) {
+        lane.note(new Events.Block(relation));
+        return;
+      }
+      if (!lane.writesEvents()) {
+        // The loss has not made its events jump, as it had no topic for them then.
+        lane.eventsWriter.skipStrays();
+      }
+    }
+    if (lane.events().following() && !lane.isOf(relation)) {
       // No table takes a name before the last has left it, so the log is wrong about one of them.
       lane.unfollow();
       lane.freeze(Recopy.NAME);

@@ -236,6 +236,16 @@ final class LaneOutput {
     setCapture(next);
   }
 
+  /**
+   * A copy can end with no record, and a consumer that holds earlier rows must learn of its end.
+   */
+  void goLive(Shape table) {
+    note(Rows.Fact.CONFIRMED);
+    if (hasTruncate()) {
+      emitter.schema(lane().attached(table.attachment()).goneLive(), null);
+    }
+  }
+
   /** The rows of its debt are to stay. */
   void forgive(boolean hasNamesake) {
     if (isStarted()) {

@@ -203,7 +203,7 @@ final class LaneState {
 
   /** The last chunk is out. The generation stays, as nothing has cast doubt on it. */
   void complete() {
-    output.note(Rows.Fact.CONFIRMED);
+    output.goLive(table().capture().shape());
     setWork(work.after(Work.Step.COMPLETE));
     dropCopies();
   }
@@ -217,9 +217,8 @@ final class LaneState {
     Events.Outcome outcome = events.after(fact, shard.pos());
     // What a saved lane says of its events then holds up to the last commit.
     shard.mustSave |= outcome.next().getClass() != events.getClass();
-    if (events.following() && outcome.next() instanceof Events.Missing missing) {
-      // The gap may last until an operator acts, so an events topic shows its beginning at once.
-      eventsWriter.owe(missing.to(), shard.pos());
+    if (!(events instanceof Events.Missing) && outcome.next() instanceof Events.Missing) {
+      eventsWriter.noteStop();
     }
     events = outcome.next();
     if (outcome.gap()) {
@@ -305,13 +304,9 @@ final class LaneState {
 
   /** Where its events go from here on, the earlier ones are lacking. */
   private void announceOtherEvents(@Nullable EventsTopic next) {
-    if (table != null && !topicOf(table.capture().events()).equals(topicOf(next))) {
+    if (table != null && !EventsTopic.areSame(table.capture().events(), next)) {
       announceGap(0, shard.pos());
     }
-  }
-
-  private static Optional<String> topicOf(@Nullable EventsTopic events) {
-    return Optional.ofNullable(events).map(EventsTopic::topic);
   }
 
   /** That of the table which it follows, or has last followed. */

@@ -230,7 +230,7 @@ final class SourceChanges {
       case Description.Usable _, Description.Refused _ -> {
         lane.explain(Recopy.NAME);
         invalidate(lane);
-        if (hasName) {
+        if (mayStandForAChange(altered)) {
           lane.unfollow();
         } else {
           lane.note(Events.Simple.RENAME);
@@ -243,6 +243,11 @@ final class SourceChanges {
     }
   }
 
+  /** A refusal in a change's place can have the name that its table takes only later. */
+  private static boolean mayStandForAChange(Entry.Altered altered) {
+    return altered.imagesChanged() && altered.now() instanceof Description.Refused;
+  }
+
   /** A failed table's topic stands still, and only a start takes it over from another table. */
   private static boolean mayPassTruncateOn(LaneState lane, long relation) {
     LaneOutput output = lane.output;
@@ -250,7 +255,7 @@ final class SourceChanges {
         && output.isStarted()
         && !lane.mayHaveLeft(relation)
         && !output.capture().endsAt(lane.table().capture().shape())
-        && (output.isOf(relation) || output.rows() == Rows.NONE || output.rows() == Rows.OWED);
+        && (output.isOf(relation) || output.rows() == Rows.NONE);
   }
 
   /** What a table does after it has left the topic says nothing of the rows that it left there. */

@@ -20,6 +20,11 @@ public record EventsTopic(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean only) {
+  /** Whether events go on in one topic, or in none both times. Its format may differ. */
+  public static boolean areSame(@Nullable EventsTopic one, @Nullable EventsTopic other) {
+    return one == null ? other == null : other != null && one.topic.equals(other.topic);
+  }
+
   public EventsTopic withTopic(String other) {
     return new EventsTopic(
         other, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline, only);

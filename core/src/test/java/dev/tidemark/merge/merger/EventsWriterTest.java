@@ -8,20 +8,30 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Samples;
 import dev.tidemark.recovery.Bases;
+import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventsWriterTest {
   private static final Capture PLAIN = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
   private static final Capture TABLE =
       PLAIN.withEvents(
           new EventsTopic("t.events", false, Format.JSON, false, false, false, null, false));
+  private static final Capture NAMESAKE = Samples.namesakeOf(TABLE);
+  private static final Entry DROP =
+      new Entry.Altered(1, TABLE.shape().relation(), new Description.Dropped(), false);
 
   private ScriptedMerger shard;
 
@@ -57,8 +67,9 @@ class EventsWriterTest {
   }
 
   @Test
-  void eventsGoOnWithNoGapOrJumpWhenTheTablesOwnTopicIsLost() {
+  void eventsGoOnAboveAbortedSeqsWithNoneMissingWhenTheTablesOwnTopicIsLost() {
     shard.goLiveWithARow(TABLE);
+    long lostPos = shard.pos;
     shard.merger.damage(List.of(TABLE.placement()), "lost", 0);
     shard.insert(TABLE);
     assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
@@ -69,7 +80,84 @@ class EventsWriterTest {
     shard.insert(TABLE);
 
     assertThat(shard.lane().seq()).isGreaterThan(9_000_000);
-    assertThat(shard.events).containsExactly("INSERT 1", "INSERT 2", "INSERT 3");
+    assertThat(shard.events)
+        .containsExactly(
+            "INSERT 1", gap(400_002, lostPos, lostPos), "INSERT 400003", "INSERT 400004");
+  }
+
+  @Test
+  void aNamesakeHasEventsWhileItsLaneHasFailedForALostTopic() {
+    shard.goLiveWithARow(TABLE);
+    long lostPos = shard.pos;
+    shard.merger.damage(List.of(TABLE.placement()), "lost", 0);
+    shard.commit(DROP, new Entry.Marked(2, new Mark.Created(NAMESAKE, false, false, false, null)));
+    shard.reopen();
+    shard.insert(NAMESAKE);
+
+    assertThat(shard.events)
+        .containsExactly("INSERT 1", gap(400_002, lostPos, lostPos), "INSERT 400003");
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+  }
+
+  @Test
+  void aNamesakeThatBringsAnEventsTopicToAFailedLaneBeginsAboveAbortedSeqs() {
+    shard.goLiveWithARow(PLAIN);
+    shard.merger.damage(List.of(TABLE.placement()), "lost", 0);
+    shard.commit(DROP, new Entry.Marked(2, new Mark.Created(NAMESAKE, false, false, false, null)));
+    long bornPos = shard.pos;
+    shard.insert(NAMESAKE);
+
+    assertThat(shard.events).containsExactly(gap(400_001, 0, bornPos), "INSERT 400002");
+  }
+
+  static Stream<Entry> waysToTakeANameUnfollowed() {
+    Placement placement = TABLE.placement();
+    long relation = NAMESAKE.shape().relation();
+    return Stream.of(
+        new Entry.Marked(1, new Mark.Blocked(placement, relation, "unlogged", false, null)),
+        new Entry.Marked(1, new Mark.Named(placement, relation, null, false)),
+        new Entry.Marked(1, new Mark.Watch(placement, relation)),
+        new Entry.Marked(1, new Mark.Refuse(placement, 1000, "refused", true, relation)),
+        new Entry.Altered(1, relation, new Description.Usable(NAMESAKE.shape()), false));
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysToTakeANameUnfollowed")
+  void aGapRecordComesAtOnceWhenATableTakesAFreeNameAndIsNotFollowed(Entry arrival) {
+    shard.goLiveWithARow(TABLE);
+    shard.commit(DROP);
+    shard.commit(arrival);
+    long takenPos = shard.pos;
+    shard.reopen();
+    shard.commit(arrival);
+
+    assertThat(shard.events).containsExactly("INSERT 1", gap(2, shard.lane().eventsTo(), takenPos));
+  }
+
+  @Test
+  void aTableThatIsRenamedIntoAFreeNameAndFollowedAtOnceBringsNoGapRecord() {
+    shard.goLiveWithARow(TABLE);
+    shard.commit(
+        DROP,
+        new Entry.Altered(
+            2, NAMESAKE.shape().relation(), new Description.Usable(NAMESAKE.shape()), false),
+        new Entry.Marked(3, new Mark.Created(NAMESAKE, false, true, false, null)));
+    shard.insert(NAMESAKE);
+
+    assertThat(shard.events).containsExactly("INSERT 1", "INSERT 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRefusalUnderAnotherNameIsAGapOnlyIfItMayStandForAChange(boolean standsForAChange) {
+    shard.goLiveWithARow(TABLE);
+    Description refused = new Description.Refused(new TableName("private", "t"), "revoked");
+    shard.commit(
+        new Entry.Altered(1, TABLE.shape().relation(), refused, standsForAChange),
+        new Entry.Marked(2, new Mark.Created(NAMESAKE, false, false, false, null)));
+
+    assertThat(shard.events.contains(gap(2, shard.pos - 1, shard.pos))).isEqualTo(standsForAChange);
+    assertThat(shard.lane().gap() != null).isEqualTo(standsForAChange);
   }
 
   @Test
@@ -104,5 +192,9 @@ class EventsWriterTest {
 
     shard.insert(TABLE);
     assertThat(shard.lane().mayMatchItsTable()).isFalse();
+  }
+
+  private static String gap(long seq, long from, long to) {
+    return "gap %d from %d to %d".formatted(seq, from, to);
   }
 }

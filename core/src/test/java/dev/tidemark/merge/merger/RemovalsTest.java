@@ -63,6 +63,15 @@ class RemovalsTest {
   }
 
   @Test
+  void theSchemasTellWhereACopyOrARepairWithNoRecordsEndsUnlessItIsInDebezium() {
+    shard.mark(new Mark.Resnapshot(TABLE));
+    shard.mark(shard.startOf(table));
+    shard.cover();
+
+    assertThat(shard.liveSeqs).isEqualTo(format.hasTruncate() ? List.of(1L, 2L) : List.of());
+  }
+
+  @Test
   void aTableThatIsDroppedInAGapIsLabelledIncomplete() {
     shard.gapTo(shard.pos + 10);
     retire(false);
@@ -119,6 +128,18 @@ class RemovalsTest {
     startANamesake();
 
     assertEmptiedAs(Origin.DROPPED);
+  }
+
+  @Test
+  void aNamesakesTruncateIsEarlyAndLeavesTheLastTablesRowsToItsStart() {
+    Capture namesake = Samples.namesakeOf(table);
+    rename();
+    shard.mark(new Mark.Created(namesake, false, false, false, null));
+    shard.commit(new Entry.Truncate(1, namesake.shape().relation()));
+    assertThat(shard.records).containsExactly("change 1", "early 1");
+    startANamesake();
+
+    assertEmptiedAs(format.hasTruncate() ? Origin.RECOPY : Origin.REPAIR);
   }
 
   @Test

@@ -34,8 +34,11 @@ public final class ScriptedMerger extends MutedOutput {
   /** The records of tables' topics and of early, each as its kind and its seq. */
   final List<String> records = new ArrayList<>();
 
-  /** The seq and the early seq of each schema. */
+  /** The seq and the early seq of each schema that begins a copy or a shape. */
   final List<List<Long>> schemas = new ArrayList<>();
+
+  /** The seq of each schema that says that the lane is live. */
+  final List<Long> liveSeqs = new ArrayList<>();
 
   /** The origins of the records in tables' topics that have one. */
   final List<Change.Origin> origins = new ArrayList<>();
@@ -192,7 +195,11 @@ public final class ScriptedMerger extends MutedOutput {
 
   @Override
   public void schema(Lane lane, long seq, long at) {
-    schemas.add(List.of(seq, lane.earlySeq()));
+    if (lane.live()) {
+      liveSeqs.add(seq);
+    } else {
+      schemas.add(List.of(seq, lane.earlySeq()));
+    }
   }
 
   private Merger open(MergerState state) {

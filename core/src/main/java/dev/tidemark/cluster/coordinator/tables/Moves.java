@@ -8,6 +8,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves tables. Each step follows from the catalog and the reports, so any coordinator can go on.
@@ -115,19 +117,24 @@ final class Moves {
     }
     // The move may have begun before a lost history, in which these lanes had early records.
     Tombstone base = NewTablePlacer.namesake(start.placement(), null, start.seqBase(), true);
-    boolean late = start.capture().events() != null && hasAnUnwrittenGap(start.placement().table());
+    boolean late = !EventsTopic.areSame(formerEvents(start.placement()), start.capture().events());
     return new Decision(
         start.placement(),
         new Mark.Created(start.capture(), late, false, false, base, start.describedAfter()),
         0);
   }
 
-  /** A table that failed before it had an events topic could write no gap record there. */
-  private boolean hasAnUnwrittenGap(TableName table) {
-    Placement old = requireNonNull(placements.record(table)).earlier().getLast();
+  /**
+   * Where the lane that the table is leaving has reported to write its events. Only there have its
+   * earlier changes or their gap records gone.
+   */
+  private @Nullable EventsTopic formerEvents(Placement next) {
+    Placement old = requireNonNull(placements.record(next.table())).earlier().getLast();
     return progress.lanes(old).stream()
-        .anyMatch(
-            lane -> lane.lane() == 0 && lane.state() == TableState.FAILED && lane.events() == null);
+        .filter(lane -> lane.lane() == 0)
+        .findFirst()
+        .map(LaneProgress::events)
+        .orElse(null);
   }
 
   /**

@@ -51,10 +51,12 @@ class MovesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FAILED, true", "PENDING, false"})
-  void aTableThatFailedBeforeItHadAnEventsTopicBeginsThatWithAGapAfterItsMove(
-      TableState state, boolean hasGap, @TempDir Path spills) {
-    Capture old = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
+  @CsvSource({"true, events, true", "false, , true", "false, other, true", "false, events, false"})
+  void aMoveBeginsWithAGapUnlessTheFormerLaneHadTheSameEventsTopic(
+      boolean isRefused, String formerTopic, boolean hasGap, @TempDir Path spills) {
+    Capture old =
+        Samples.capture(Samples.placement("p", "t", 0), Format.JSON)
+            .withEvents(formerTopic == null ? null : eventsTopic(formerTopic));
     TableRecord record =
         TableRecord.of(old.placement(), false)
             .movedTo(old.placement().withTopic("p.own"), TableRecord.Leaving.DROP, 20_000_000_000L)
@@ -62,14 +64,15 @@ class MovesTest {
     FakeWorld world = new FakeWorld();
     world.write(List.of(record.withVersion(1)));
     LatestProgress progress = new LatestProgress();
-    progress.add(Fixtures.report(0, 2, 100, 7, 0, true, List.of(FakeWorld.lane(old, 0, state, 0))));
+    ScriptedMerger former = new ScriptedMerger(spills, MergerState.EMPTY);
+    former.mark(
+        isRefused ? new Mark.Refuse(old.placement(), 0, "refused", true) : former.startOf(old));
+    progress.add(Fixtures.report(0, 2, 100, 7, 0, true, List.of(former.lane())));
     Placements placements = new Placements(world, 1);
     Sightings sightings = new Sightings(world, progress);
     Departures departures = new Departures(placements, progress, sightings);
     Capture next =
-        Samples.capture(record.placement(), Format.JSON)
-            .withEvents(
-                new EventsTopic("events", false, Format.JSON, false, false, false, null, false));
+        Samples.capture(record.placement(), Format.JSON).withEvents(eventsTopic("events"));
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
 
     shard.mark(
@@ -105,5 +108,9 @@ class MovesTest {
     progress.add(Fixtures.report(0, 2, 100, 7, 0, true, joined));
     moves.finish(new Cooldowns(progress));
     assertThat(placements.isLeaving(old.table())).isFalse();
+  }
+
+  private static EventsTopic eventsTopic(String name) {
+    return new EventsTopic(name, false, Format.JSON, false, false, false, null, false);
   }
 }
