@@ -74,13 +74,17 @@ public final class Sequencer {
     // A relay that found the journal empty has compared nothing, and the next will trust its
     // batches. Any other batch of another run may only be late.
     boolean blind = restarted && lineage.isBlind();
+    boolean begins = lineage.epoch() > epoch || cursor.pos() == 0;
+    // It counts even if the source can send those batches again, as its slot has gone back.
+    if (lineage.epoch() == epoch && !begins && lacksBatches(lineage)) {
+      listener.journalLost();
+    }
     if (lineage.epoch() < epoch
         || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0 && !blind)) {
       passOver(lineage, restarted);
       return true;
     }
-    boolean begins = lineage.epoch() > epoch || cursor.pos() == 0;
-    boolean unseenFork = !begins && mayHaveMissedAFork(lineage, restarted);
+    boolean unseenFork = !begins && mayHaveMissedAFork(lineage);
     // What landed after the new run's relay had looked at the journal may have been undone.
     long vouchedPos =
         unseenFork ? 0 : restarted ? others.limit(vouchedPos(lineage)) : Long.MAX_VALUE;
@@ -135,11 +139,11 @@ public final class Sequencer {
   }
 
   /**
-   * Only the first relay after a failover says where the two logs part. If Kafka has lost its
-   * batches, that can be anywhere.
+   * Only the first relay after a failover says where the two logs part. For a merger that knows no
+   * run of the source, that can be anywhere.
    */
-  private boolean mayHaveMissedAFork(Batch.Lineage lineage, boolean restarted) {
-    return boot == UNKNOWN_BOOT ? lineage.timeline() > 1 : restarted && lacksBatches(lineage);
+  private boolean mayHaveMissedAFork(Batch.Lineage lineage) {
+    return boot == UNKNOWN_BOOT && lineage.timeline() > 1;
   }
 
   /**
@@ -188,9 +192,6 @@ public final class Sequencer {
     Batch.Lineage lineage = batch.lineage();
     if (Cursor.after(batch.floor()).compareTo(cursor) <= 0) {
       return false;
-    }
-    if (lacksBatches(lineage)) {
-      listener.journalLost();
     }
     long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
     // Once it has entries of this run, it has compared all before them. A fork then concerns only

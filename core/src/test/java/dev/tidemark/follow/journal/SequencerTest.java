@@ -171,6 +171,26 @@ class SequencerTest implements Sequencer.Listener {
     assertThat(heard).containsExactly("15", "45", "gap from 50 to 60");
   }
 
+  /** A crash has taken the slot back to 10, but the source has noted that 30 was confirmed. */
+  @Test
+  void aJournalThatEndsBelowWhatWasConfirmedIsLostThoughTheSlotSendsItAgain() {
+    new Feed(after.lineage.journaled(30), 10).commit(15, TXID).commit(30, TXID).send(40);
+
+    assertThat(heard).startsWith("15", "lost");
+  }
+
+  @Test
+  void aJournalThatEndsAtWhatWasConfirmedIsWhole() {
+    new Feed(after.lineage.journaled(20), 10).commit(15, TXID).commit(30, TXID).send(40);
+
+    assertThat(heard).containsExactly("15", "30");
+  }
+
+  @Override
+  public void journalLost() {
+    heard.add("lost");
+  }
+
   @Override
   public void accept(Entry entry) {
     if (entry instanceof Entry.Begin begin) {
