@@ -43,6 +43,8 @@ All of this was reasoned, and not run.
 - `upgrade` passes over a stuck id, but still refuses a torn commit, which the earlier release cannot finish under that id.
 - `new-epoch` and `upgrade` write no claim, so the last row of the table protects them less. Nor does it cover two ids that both seem stuck to one of two racing successors.
 
+A log of transactions that has lost its end brings further cases, which [power-losses.md](power-losses.md) has.
+
 ## Checks
 
 `StuckTransactionIT` makes the state on a real broker. The rule of 12 hours and the second look have no test, and the simulator has no stuck ids.

@@ -19,8 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.ClusterAuthorizationException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -57,6 +55,9 @@ import org.slf4j.LoggerFactory;
  * nothing. A user who may not write them has the coordinator do so, by an empty transaction over
  * those partitions that ends alike. That is at least two producer epochs up, so a successor can
  * tell it from any other, and knows that its own fence may abort what was committed.
+ *
+ * <p>After a power loss, a coordinator can grant a producer epoch for the second time. So the fence
+ * is repeated until it is above all that the partitions knew before the request.
  */
 public final class ProducerFencer {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerFencer.class);
@@ -75,9 +76,13 @@ public final class ProducerFencer {
    * @param state is that of a transaction which is completing only if the id is stuck
    * @param committed has no markers yet, and can get none before its producer epoch has ended
    * @param witness the broker that said so
+   * @param usedEpoch the latest that a partition knows of the state's producer id, or -1
    */
   record Look(
-      TransactionState state, Set<TransactionMarkers.Open> committed, @Nullable Node witness) {}
+      TransactionState state,
+      Set<TransactionMarkers.Open> committed,
+      @Nullable Node witness,
+      int usedEpoch) {}
 
   private final BrokerClient brokerClient;
   private final String id;
@@ -98,6 +103,9 @@ public final class ProducerFencer {
   private Manifest.Producer latest = Manifest.Producer.NONE;
 
   private boolean isPassedOver;
+
+  /** Whether the coordinator had forgotten producer epochs, and with them how they ended. */
+  private boolean hadGoneBack;
 
   ProducerFencer(BrokerClient brokerClient, String id, Past past) {
     this.brokerClient = brokerClient;
@@ -140,9 +148,9 @@ public final class ProducerFencer {
     return latest.id();
   }
 
-  /** Whether the id is stuck, or the transaction that this fence met was aborted. */
+  /** Whether the id is stuck or has gone back, or the transaction that it met was aborted. */
   boolean mayHaveAborted() {
-    return isPassedOver || outcomes.containsValue(false);
+    return isPassedOver || hadGoneBack || outcomes.containsValue(false);
   }
 
   /** Whether no denial may hide an open transaction from this fence. */
@@ -150,13 +158,37 @@ public final class ProducerFencer {
     return unseen.isEmpty();
   }
 
-  boolean isOvertakenBy(Manifest.Producer writer) {
-    return writer.id() == latest.id() && writer.epoch() > latest.epoch();
+  /**
+   * Throws if one of these has come later than this fence. One that is above an id which is truly
+   * stuck has been forgotten by Kafka, and can commit nothing.
+   */
+  void requireAfter(Collection<Manifest.Producer> writers) {
+    if (writers.stream().anyMatch(one -> one.id() == latest.id() && one.epoch() > latest.epoch())) {
+      if (!isPassedOver) {
+        throw new PipelineException("another node has written under " + id);
+      }
+      requireStillStuck();
+    }
   }
 
-  /** For an id that was passed over. It looks for the coordinator anew. */
+  /**
+   * For an id that was passed over. A deposed coordinator can make it seem stuck, so every leader
+   * of the shard's partitions is asked for the coordinator. One that has stored a later owner's
+   * records knows the broker that granted that owner's producer epoch.
+   */
   void requireStillStuck() {
-    TransactionState state = new TransactionCoordinator(brokerClient, id).presentState();
+    Map<Node, TopicPartition> led = new HashMap<>();
+    brokerClient.leaders(past.partitions().get()).forEach((one, leader) -> led.put(leader, one));
+    requireStuckAt(new TransactionCoordinator(brokerClient, id));
+    for (TopicPartition one : led.values()) {
+      requireStuckAt(
+          new TransactionCoordinator(
+              brokerClient, id, () -> brokerClient.leaders(List.of(one)).get(one)));
+    }
+  }
+
+  private void requireStuckAt(TransactionCoordinator found) {
+    TransactionState state = found.presentState();
     if (!TransactionCoordinator.isCompleting(state)
         || !producer(state).equals(latest)
         || !isStuck(state)) {
@@ -165,30 +197,34 @@ public final class ProducerFencer {
   }
 
   /**
-   * A coordinator gives up for good at a marker that is refused, as one of an earlier producer
-   * epoch is. The partition forgets the later epoch after a day, but the age shows it by then.
+   * A coordinator gives up for good at a marker that is refused. That is one of an earlier producer
+   * epoch, or an abort under the very epoch that has records open. The partition forgets the later
+   * epoch after a day, but the age shows it by then.
    */
   private boolean isStuck(TransactionState state) {
     return System.currentTimeMillis() - state.transactionStartTimeMs() > Transactions.RUN.toMillis()
-        || markers.haveFenced(awaited(state), producer(state));
+        || markers.haveFenced(awaited(state), producer(state))
+        || (is(state, "PrepareAbort") && markers.haveOpen(awaited(state), producer(state)));
   }
 
-  /** Writes the markers that the coordinator never will. A tear that results is finished later. */
+  /**
+   * Writes the markers that the coordinator never will. A tear that results is finished later, and
+   * the transactions of later producer epochs are {@link Orphans}.
+   */
   private void passOver(TransactionState stuck) {
     LOG.warn("Kafka cannot complete the last transaction of {}; passing over that id", id);
     isPassedOver = true;
     latest = producer(stuck);
     boolean committed = is(stuck, "PrepareCommit");
-    outcomes.put(committed ? latest.epoch() : latest.epoch() - 1, committed);
+    int writtenEpoch = committed ? latest.epoch() : latest.epoch() - 1;
+    outcomes.put(writtenEpoch, committed);
     Set<TopicPartition> partitions = awaited(stuck);
     partitions.addAll(past.partitions().get());
     markers.missing(partitions, latest.id(), unseen::add).stream()
-        .filter(open -> open.producerEpoch() <= latest.epoch())
+        .filter(open -> open.producerEpoch() <= writtenEpoch)
         .forEach(open -> end(open, committed));
     if (!unwritten.isEmpty()) {
-      throw new PipelineException(
-          "Kafka has left a transaction of %s open in %s, and will never end it; grant ALTER on the cluster, so that Tidemark can"
-              .formatted(id, unwritten.keySet().iterator().next().partition()));
+      throw TransactionMarkers.needsTheRight(unwritten.keySet().iterator().next());
     }
   }
 
@@ -222,7 +258,8 @@ public final class ProducerFencer {
             "Kafka left a transaction open in %s, so %s is fenced again"
                 .formatted(open.partition(), id));
       }
-      write(open, committed);
+      announce(open, committed);
+      markers.write(open, committed);
     }
     Appends.refuseIfDenied(denied);
     due.forEach(unseen::remove);
@@ -236,7 +273,8 @@ public final class ProducerFencer {
   Look look() {
     TransactionState state = coordinator.state(this::isStuck);
     while (state.errorCode() == Errors.NONE.code() && !TransactionCoordinator.isCompleting(state)) {
-      Set<TransactionMarkers.Open> left = leftOpen(state.producerId());
+      TransactionMarkers.Producers producers = producers();
+      Set<TransactionMarkers.Open> left = producers.openOf(state.producerId());
       int epoch = state.producerEpoch();
       if (is(state, "Empty") || is(state, "CompleteAbort")) {
         boolean committed = is(state, "Empty");
@@ -254,11 +292,12 @@ public final class ProducerFencer {
       if (now.producerEpoch() == state.producerEpoch()) {
         left.removeIf(
             open -> !is(now, "CompleteCommit") || open.producerEpoch() != now.producerEpoch());
-        return new Look(now, left, coordinator.broker());
+        return new Look(
+            now, left, coordinator.broker(), producers.epochs().getOrDefault(now.producerId(), -1));
       }
       state = now;
     }
-    return new Look(state, Set.of(), null);
+    return new Look(state, Set.of(), null, -1);
   }
 
   /** Empty if it is time to look and ask again. */
@@ -282,6 +321,11 @@ public final class ProducerFencer {
     }
     if (!unwritten.isEmpty()) {
       endThroughCoordinator(granted, retries);
+      return Optional.empty();
+    }
+    if (granted.producerId() == earlier.state().producerId()
+        && granted.producerEpoch() <= earlier.usedEpoch()) {
+      hadGoneBack = true;
       return Optional.empty();
     }
     return Optional.of(
@@ -342,7 +386,7 @@ public final class ProducerFencer {
       outcomes.clear();
     }
     List<TransactionMarkers.Open> left =
-        leftOpen(earlierId).stream()
+        producers().openOf(earlierId).stream()
             .filter(open -> !sameId || open.producerEpoch() < granted.producerEpoch())
             .toList();
     unwritten.keySet().retainAll(left);
@@ -364,29 +408,22 @@ public final class ProducerFencer {
     return state.transactionState().equals(name);
   }
 
-  private Set<TransactionMarkers.Open> leftOpen(long producerId) {
+  private TransactionMarkers.Producers producers() {
     unseen.clear();
-    return markers.missing(past.partitions().get(), producerId, unseen::add);
+    return markers.producers(past.partitions().get(), unseen::add);
   }
 
   private void end(TransactionMarkers.Open open, boolean commit) {
-    try {
-      write(open, commit);
-    } catch (PipelineException e) {
-      // A server that lacks the request is like one that denies it.
-      if (!(e.getCause() instanceof ClusterAuthorizationException
-          || e.getCause() instanceof UnsupportedVersionException)) {
-        throw e;
-      }
+    announce(open, commit);
+    if (!markers.writeIfAllowed(open, commit)) {
       unwritten.put(open, commit);
     }
   }
 
-  private void write(TransactionMarkers.Open open, boolean commit) {
+  private static void announce(TransactionMarkers.Open open, boolean commit) {
     LOG.warn(
         "Kafka left a transaction open in {}; {} it",
         open.partition(),
         commit ? "committing" : "aborting");
-    markers.write(open, commit);
   }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Retries;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
@@ -23,9 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class TransactionCoordinator {
   private final BrokerClient brokerClient;
   private final String id;
+  private final Supplier<@Nullable Node> guide;
   private @Nullable Node broker;
 
   TransactionCoordinator(BrokerClient brokerClient, String id) {
+    this(brokerClient, id, brokerClient::anyBroker);
+  }
+
+  /** {@code guide} gives the broker to ask where the coordinator is. */
+  TransactionCoordinator(BrokerClient brokerClient, String id, Supplier<@Nullable Node> guide) {
+    this.guide = guide;
     this.brokerClient = brokerClient;
     this.id = id;
   }
@@ -58,7 +66,7 @@ final class TransactionCoordinator {
               .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
               .setKey(id);
       AbstractResponse response =
-          brokerClient.call(brokerClient.anyBroker(), new FindCoordinatorRequest.Builder(query));
+          brokerClient.call(guide.get(), new FindCoordinatorRequest.Builder(query));
       Errors error = Retries.cause(response);
       if (error == Errors.NONE) {
         var found = ((FindCoordinatorResponse) requireNonNull(response)).coordinators().getFirst();

@@ -2,6 +2,7 @@ package dev.tidemark.kafka.protocol.send;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.OffsetLookup;
 import dev.tidemark.kafka.protocol.connection.Retries;
@@ -13,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
@@ -36,7 +40,25 @@ final class TransactionMarkers {
       long producerId,
       int producerEpoch,
       int coordinatorEpoch,
-      long startOffset) {}
+      long startOffset) {
+    /** As a fence's abort markers name it. */
+    Open fenced() {
+      return new Open(partition, producerId, producerEpoch + 1, coordinatorEpoch, startOffset);
+    }
+  }
+
+  /**
+   * What some partitions know of those that have written there.
+   *
+   * @param epochs the latest producer epoch of each producer id
+   */
+  record Producers(Set<Open> open, Map<Long, Integer> epochs) {
+    Set<Open> openOf(long producerId) {
+      return open.stream()
+          .filter(one -> one.producerId() == producerId)
+          .collect(Collectors.toCollection(HashSet::new));
+    }
+  }
 
   private final BrokerClient brokerClient;
 
@@ -55,7 +77,12 @@ final class TransactionMarkers {
   /** {@code unseen} is given each partition in which a denial may hide an open transaction. */
   Set<Open> missing(
       Collection<TopicPartition> partitions, long producerId, Consumer<TopicPartition> unseen) {
-    Set<Open> open = new HashSet<>();
+    return producers(partitions, unseen).openOf(producerId);
+  }
+
+  /** As {@link #missing}, for every producer. */
+  Producers producers(Collection<TopicPartition> partitions, Consumer<TopicPartition> unseen) {
+    Producers found = new Producers(new HashSet<>(), new HashMap<>());
     Set<TopicPartition> left = new HashSet<>(partitions);
     Retries retries = brokerClient.retries("look for open transactions");
     while (!left.isEmpty()) {
@@ -79,7 +106,11 @@ final class TransactionMarkers {
           }
         } else if (result.errorCode() == Errors.NONE.code() && isStable) {
           left.remove(partition);
-          all.stream().filter(one -> one.producerId() == producerId).forEach(open::add);
+          found.open().addAll(all);
+          result
+              .activeProducers()
+              .forEach(
+                  one -> found.epochs().merge(one.producerId(), one.producerEpoch(), Math::max));
         }
       });
       if (!left.isEmpty()) {
@@ -87,7 +118,7 @@ final class TransactionMarkers {
         retries.failed(answered ? Errors.NOT_ENOUGH_REPLICAS : stable.error());
       }
     }
-    return open;
+    return found;
   }
 
   /** Whether a leader that answers has had a marker or a record of a later producer epoch. */
@@ -96,6 +127,14 @@ final class TransactionMarkers {
         .flatMap(result -> result.activeProducers().stream())
         .anyMatch(state ->
             state.producerId() == producer.id() && state.producerEpoch() > producer.epoch());
+  }
+
+  /** Whether a leader that answers has a transaction of this producer epoch open. */
+  boolean haveOpen(Set<TopicPartition> partitions, Manifest.Producer producer) {
+    return describe(partitions).entrySet().stream()
+        .flatMap(one -> openIn(one.getKey(), one.getValue()).stream())
+        .anyMatch(open ->
+            producer.equals(new Manifest.Producer(open.producerId(), open.producerEpoch())));
   }
 
   private Map<TopicPartition, PartitionResponse> describe(Set<TopicPartition> partitions) {
@@ -154,6 +193,26 @@ final class TransactionMarkers {
       }
       retries.failed(error);
     }
+  }
+
+  /** As {@link #write}. Returns false if this user may not, or the server lacks the request. */
+  boolean writeIfAllowed(Open open, boolean commit) {
+    try {
+      write(open, commit);
+      return true;
+    } catch (PipelineException e) {
+      if (e.getCause() instanceof ClusterAuthorizationException
+          || e.getCause() instanceof UnsupportedVersionException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  static PipelineException needsTheRight(Open open) {
+    return new PipelineException(
+        "Kafka has left a transaction open in %s, and will never end it; grant ALTER on the cluster, so that Tidemark can"
+            .formatted(open.partition()));
   }
 
   private static DescribeProducersRequest.Builder question(List<TopicPartition> partitions) {

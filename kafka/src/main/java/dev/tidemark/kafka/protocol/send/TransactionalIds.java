@@ -37,6 +37,8 @@ public final class TransactionalIds {
   /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
   public TransactionalIds(
       BrokerClient brokerClient, String first, int timeoutMillis, ProducerFencer.Past past) {
+    Orphans orphans = new Orphans(brokerClient);
+    Set<TransactionMarkers.Open> openBefore = orphans.openIn(past.partitions().get());
     OldestPair oldest = new OldestPair(brokerClient, first);
     OptionalInt from = oldest.read();
     inPairs = from.isPresent();
@@ -58,6 +60,7 @@ public final class TransactionalIds {
     if (inPairs ? now.orElse(0) > ownPair || !areAllHeld(brokerClient) : now.isPresent()) {
       throw new PipelineException("another node has taken over from " + mainId());
     }
+    orphans.abortRestOf(openBefore);
     from.ifPresent(pair -> oldest.write(pair + settledPairs()));
   }
 
@@ -113,11 +116,7 @@ public final class TransactionalIds {
 
   /** Throws if one of these writers has come later than this owner's fence of its id. */
   void requireFenced(Collection<Manifest.Producer> writers) {
-    for (ProducerFencer fencer : fencers) {
-      if (writers.stream().anyMatch(fencer::isOvertakenBy)) {
-        throw new PipelineException("another node has written under " + fencer.id());
-      }
-    }
+    fencers.forEach(fencer -> fencer.requireAfter(writers));
   }
 
   private static String name(String first, int index) {

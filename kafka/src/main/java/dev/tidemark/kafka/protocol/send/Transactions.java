@@ -290,6 +290,7 @@ public final class Transactions {
       if (!leftOpen().isEmpty()) {
         throw new PipelineException("Kafka lost part of a commit for " + id());
       }
+      requireNoOrphan();
       unsettled.clear();
       return;
     }
@@ -298,6 +299,16 @@ public final class Transactions {
       changeOver(leftOpen());
     } else {
       brokerClient.refresh();
+    }
+  }
+
+  /** It would hide this commit from consumers, and only a takeover can end it. */
+  private void requireNoOrphan() {
+    Orphans orphans = new Orphans(brokerClient);
+    for (TransactionMarkers.Open open : orphans.openIn(unsettled.keySet())) {
+      if (orphans.isTidemarks(open)) {
+        throw new PipelineException("another owner's transaction is open in " + open.partition());
+      }
     }
   }
 
