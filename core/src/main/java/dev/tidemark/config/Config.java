@@ -260,7 +260,17 @@ public record Config(
 
   /** Whether {@code copy = false} holds for the table, given that it has not been copied yet. */
   public boolean asksOnlyForEvents(Placement table, List<TableName> parents) {
-    return events(table, parents).filter(EventsTopic::only).isPresent();
+    return asksOnlyForEvents(table.table(), parents);
+  }
+
+  /** The same for a table that may have no placement yet. */
+  public boolean asksOnlyForEvents(TableName table, List<TableName> parents) {
+    return eventsTopics.areAllThereIs(table, parents);
+  }
+
+  /** Whether {@code copy = false} holds for every table that has not been copied yet. */
+  public boolean asksOnlyForEvents() {
+    return eventsTopics.areAllThereIs();
   }
 
   /** Whether a lane of a table with these parents has the events topic that it is to have. */

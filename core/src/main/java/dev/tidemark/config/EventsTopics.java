@@ -59,6 +59,17 @@ public final class EventsTopics {
     return wantedByAll || wanted.values().contains(true);
   }
 
+  /** Whether the table is to have one, and is not to be copied. */
+  boolean areAllThereIs(TableName table, List<TableName> parents) {
+    return wanted.of(table, parents).orElse(wantedByAll)
+        && !copies.of(table, parents).orElse(copiesAll);
+  }
+
+  /** Whether no table is to be copied, whatever its name. */
+  boolean areAllThereIs() {
+    return !copiesAll && !copies.values().contains(true) && !wanted.values().contains(false);
+  }
+
   /**
    * The topic to ask the catalog for, which adds a suffix if it is taken.
    *
@@ -84,7 +95,7 @@ public final class EventsTopics {
             debezium && output.tombstones(),
             debezium && output.decimalStrings(),
             debezium ? pipeline : null,
-            !copies.of(table.table(), parents).orElse(copiesAll)));
+            areAllThereIs(table.table(), parents)));
   }
 
   /** The topic that the catalog has given the table for the wanted one, if it has yet. */

@@ -90,13 +90,7 @@ record Debts(
     boolean isGone = config.includes(name) && !present.contains(name);
     // A move's mark decides on the rows of the table that moves, but never on an earlier one's.
     boolean awaitsItsMove = hasMoved && (last == null || !last.closed());
-    boolean hasOnlyEvents =
-        last == null
-            ? record.admission() == null && config.asksOnlyForEvents(table, record.parents())
-            : !last.usesItsTopic()
-                && (last.events() == null
-                    ? config.asksOnlyForEvents(table, record.parents())
-                    : last.events().only());
+    boolean hasOnlyEvents = hasOnlyEvents(config, record, last);
     Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
     if (hasOnlyEvents
         && !retired
@@ -157,6 +151,14 @@ record Debts(
                 : owed.orPartial(doubted || sinks != Prospect.Sinks.IN_STEP),
             leftRows.ownerOf(name, last),
             settings.ignoresDrops() && isDeleting));
+  }
+
+  /** Whether a lane has nothing in its table's own topic. {@code last} is its report, if any. */
+  static boolean hasOnlyEvents(Config config, TableRecord record, @Nullable LaneProgress last) {
+    boolean isAsked = config.asksOnlyForEvents(record.name(), record.parents());
+    return last == null
+        ? record.admission() == null && isAsked
+        : !last.usesItsTopic() && (last.events() == null ? isAsked : last.events().only());
   }
 
   /** A sink is emptied for a whole table, whichever lane has asked for that. */

@@ -87,8 +87,12 @@ public final class NewEpoch {
       throw new IllegalStateException(shown.question().get());
     }
     Optional<Binding> last = bindingOf(shown);
-    LeftRowRules leftRows = survey.leftRows();
     boolean whole = shown.shards().isEmpty();
+    if (whole && shown.halt().filter(Halt::isOfAll).isEmpty()) {
+      // Only the last step lifts the halt, so no shard is stopped unless all can be taken over.
+      var _ = remains.withShards(0, remains.shards(), OWNER, (shard, _) -> shard);
+    }
+    LeftRowRules leftRows = survey.leftRows();
     // A run that was cut short may have buried the names that it had yet to look for.
     boolean hasRecords = last.filter(bound -> !bound.history().isNew()).isPresent();
     UnfoundPartitions unfound =
@@ -170,13 +174,15 @@ public final class NewEpoch {
     for (ShardProgress report : reports) {
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
         turn.confirm();
+        List<Debt> own = debts.of(report, forgotten);
+        log.keepParked(LeftTracks.of(report, forgotten, own));
         BlankShard.commit(
             report,
             log,
             based,
             () -> whole ? 0 : session.heartbeat(),
             endings.lastReports(report),
-            debts.of(report, forgotten));
+            own);
       }
     }
     // A Kafka that has this write also has each checkpoint that is found after it.

@@ -10,6 +10,7 @@ import java.util.Optional;
  *
  * @param halt empty if the pipeline is running
  * @param shards those that would start blank; empty if all would, and the epoch would rise
+ * @param streaming those that have only an events topic, which gets a gap record
  * @param dropped those that are gone, and are emptied downstream
  * @param absent those whose rows stay as they are: no longer included, or gone under {@code on_drop
  *     = "ignore"}
@@ -23,6 +24,7 @@ public record Prospect(
     Optional<String> question,
     List<Integer> shards,
     List<TableName> copied,
+    List<TableName> streaming,
     List<TableName> dropped,
     List<TableName> absent,
     List<TableName> closed,
@@ -30,7 +32,7 @@ public record Prospect(
   static final String KAFKA_QUESTION =
       "Kafka may have restarted since the last merged change, so nothing shows whether it has lost records that debezium sinks have read; add --kafka-restored if it may have, or else --kafka-intact";
   static final String SINKS_QUESTION =
-      "Kafka may have lost records that debezium sinks have read, and even which topics they were in; empty the tables of every such sink, or move them aside, and then add --kafka-restored --emptied";
+      "Kafka may have lost records that debezium sinks have read from the tables' own topics, and even which those were; empty the tables of every such sink, or move them aside, and then add --kafka-restored --emptied. Only the tables that are copied again are refilled, so move the others aside, and leave the sinks of events topics as they are";
 
   /** What sinks may hold, beside the rows of the records that Kafka has. */
   public enum Sinks {

@@ -1,5 +1,6 @@
 package dev.tidemark.recovery;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidemark.config.Config;
@@ -18,11 +19,14 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares what is left of a pipeline with its source. It changes nothing. */
 public record Survey(Config config, Remains remains, Session session) {
@@ -48,7 +52,7 @@ public record Survey(Config config, Remains remains, Session session) {
     List<TableName> dropped = new ArrayList<>();
     List<TableName> absent = new ArrayList<>();
     List<TableName> closed = new ArrayList<>();
-    List<TableName> restarted = new ArrayList<>();
+    Set<TableName> restarted = new HashSet<>();
     lanes.forEach((name, own) -> {
       List<TableName> parents =
           Optional.ofNullable(records.get(name))
@@ -74,17 +78,22 @@ public record Survey(Config config, Remains remains, Session session) {
                 .filter(dead -> !dead.leftRows().isEmpty())
                 .isPresent())
         .forEach(closed::add);
-    List<TableName> copied =
-        shards.isEmpty()
-            ? included.keySet().stream().filter(name -> !closed.contains(name)).toList()
-            : restarted;
+    List<TableName> copied = new ArrayList<>();
+    List<TableName> streaming = new ArrayList<>();
+    for (Listing table : included.values()) {
+      TableName name = table.name();
+      if (shards.isEmpty() ? !closed.contains(name) : restarted.contains(name)) {
+        boolean streams = streams(table, records.get(name), lanes.getOrDefault(name, List.of()));
+        (streams ? streaming : copied).add(name);
+      }
+    }
     Sinks sinks = sinks(halt, fate);
     Optional<String> question = Optional.empty();
-    if (sinks == Sinks.AHEAD && shards.isEmpty() && mayHaveDebeziumSinks()) {
+    if (sinks == Sinks.AHEAD && shards.isEmpty() && mayHaveDebeziumSinks(copied)) {
       question = Optional.of(Prospect.SINKS_QUESTION);
     } else if (sinks == Sinks.IN_STEP
         && fate == KafkaFate.UNSAID
-        && mayHaveDebeziumSinks()
+        && mayHaveDebeziumSinks(copied)
         && remains.mayHaveRestarted()) {
       question = Optional.of(Prospect.KAFKA_QUESTION);
     }
@@ -94,10 +103,26 @@ public record Survey(Config config, Remains remains, Session session) {
         question,
         shards,
         copied,
+        streaming,
         dropped,
         absent,
         closed,
         reshaped(copied.stream().map(included::get).toList()));
+  }
+
+  /** A table that has been copied is copied again, whatever the config says. */
+  private boolean streams(Listing table, @Nullable TableRecord record, List<LaneProgress> lanes) {
+    if (!config.asksOnlyForEvents(table.name(), table.parents())) {
+      return false;
+    }
+    return lanes.isEmpty()
+        ? record == null || record.isBuried() || Debts.hasOnlyEvents(config, record, null)
+        : lanes.stream()
+            .allMatch(lane ->
+                Debts.hasOnlyEvents(
+                    config,
+                    requireNonNullElse(record, TableRecord.of(lane.placement(), false)),
+                    lane));
   }
 
   private boolean isDebezium(TableName table) {
@@ -118,10 +143,14 @@ public record Survey(Config config, Remains remains, Session session) {
         : Sinks.IN_STEP;
   }
 
-  /** The config counts by itself, as Kafka may have forgotten every table that it was meant for. */
-  private boolean mayHaveDebeziumSinks() {
+  /**
+   * Only those of the tables' own topics count, as no copy fills the sink of an events topic. The
+   * config counts by itself, as Kafka may have forgotten every table that it was meant for.
+   */
+  private boolean mayHaveDebeziumSinks(List<TableName> copied) {
     return Stream.concat(
             Stream.concat(Stream.of(config.defaults()), config.tables().values().stream())
+                .filter(_ -> !config.asksOnlyForEvents() || !copied.isEmpty())
                 .map(Config.Table::format),
             reports().stream()
                 .flatMap(report -> report.lanes().stream())

@@ -156,6 +156,9 @@ final class NewEpochCommand implements Runnable {
       prospect.question().ifPresent(why -> terminal.say("It needs an answer, as " + why + "."));
     }
     list("Emptied downstream, and copied again:", prospect.copied());
+    list(
+        "Not copied, as they have only an events topic, which gets a gap record. Keep their sinks:",
+        prospect.streaming());
     list("Gone from the source, and emptied downstream:", prospect.dropped());
     list(
         "No longer included, or gone under on_drop = \"ignore\", and left as they are:",

@@ -6,6 +6,7 @@ import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestMirror;
@@ -22,6 +23,34 @@ import org.junit.jupiter.api.Test;
 /** Tables with {@code copy = false}, which have only an events topic. */
 class StreamingIT {
   private static final Table PILE = new Table("pile", RowShape.SCAN, Layout.PILE, 10_000, 1);
+
+  @Test
+  void aNewEpochAsksToEmptyOnlyTheSinksThatItRefills() {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .tables(PILE)
+            .set("output.format", "debezium")
+            .set("output.events", true)
+            .set("output.copy", false)
+            .build()) {
+      rig.startNodes();
+      awaitLive(rig);
+      assertThat(rig.run("new-epoch", "--kafka-restored", "--yes").succeeded().out())
+          .containsPattern("Not copied.*\\s+public.pile")
+          .doesNotContain("copied again");
+      awaitLive(rig);
+      assertThat(rig.run("status").out()).contains("1 streaming");
+
+      rig.set("output.copy", true);
+      rig.restartNodesInTurn();
+      Programs.await("it is copied", () -> rig.run("status").out().contains("1 live"));
+      rig.set("output.copy", false);
+      assertThat(rig.run("new-epoch", "--kafka-restored").succeeded().out())
+          .contains("empty the tables")
+          .containsPattern("copied again:\\s+public.pile");
+    }
+  }
 
   @Test
   void withoutACopyUntilOneIsAskedFor() {

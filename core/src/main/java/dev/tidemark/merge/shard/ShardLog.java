@@ -4,6 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.merge.delivery.Findings;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.window.WindowStore;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
@@ -36,6 +37,12 @@ public interface ShardLog extends AutoCloseable {
   default Findings takeOver(List<Placement> started) {
     return Findings.NONE;
   }
+
+  /**
+   * For an owner that starts blank, before {@link #takeOver}. What is parked of these tracks above
+   * these seqs will be delivered, unless its topic has it. All other parked records are given up.
+   */
+  default void keepParked(Map<Track, Long> reportedSeqs) {}
 
   /** What the shard's reports add up to. Empty only if there is no sign of an earlier commit. */
   Optional<ShardProgress> lastReport();

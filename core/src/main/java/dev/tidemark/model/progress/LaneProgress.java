@@ -348,9 +348,9 @@ public record LaneProgress(
     return state.hasCopy() && !paused;
   }
 
-  /** Whether consumers may hold rows of it, if it ends now. */
+  /** Whether consumers may hold rows of it, or may yet get them, if it ends now. */
   public boolean leavesRows() {
-    return closed || !digest.holdsNoRows() || owesOldKeys();
+    return closed || !digest.holdsNoRows() || owesOldKeys() || parked != null;
   }
 
   /** The tombstone with this lane counted. What a fresh copy has given up is in no digest. */

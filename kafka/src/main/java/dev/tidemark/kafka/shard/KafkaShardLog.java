@@ -36,6 +36,7 @@ import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.SenderLoad;
 import dev.tidemark.merge.shard.ShardLog;
@@ -87,6 +88,7 @@ public final class KafkaShardLog implements ShardLog {
   private final Prefetcher staging;
   private final WindowStore windowStore;
   private CheckpointScan recovered = new CheckpointScan(0);
+  private @Nullable Offsets salvaged;
   private long journalEndAtTakeover;
   private long schemasStart;
 
@@ -195,6 +197,11 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
+  public void keepParked(Map<Track, Long> reportedSeqs) {
+    salvaged = new ParkedSalvage(topics, reads, reportedSeqs).find(shard);
+  }
+
+  @Override
   public Findings takeOver(List<Placement> started) {
     CheckpointScan checkpoints = recovered;
     recovered = new CheckpointScan(0);
@@ -211,7 +218,8 @@ public final class KafkaShardLog implements ShardLog {
               tablesByPartition(started),
               offsets -> placeAgain(last.orElseThrow(), offsets));
       Findings findings =
-          new Takeover(partitions, delivery).run(last.map(Checkpoints.Found::offsets).orElse(null));
+          new Takeover(partitions, delivery)
+              .run(last.map(Checkpoints.Found::offsets).orElse(salvaged));
       journalEndAtTakeover = findings.journalEnd();
       TopicPartition schemas = partition(Topic.SCHEMAS);
       Topics.Extent held =

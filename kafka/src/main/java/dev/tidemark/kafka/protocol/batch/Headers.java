@@ -13,7 +13,7 @@ public final class Headers {
   public static final Slice TABLE = Slice.utf8("table");
   public static final Slice LANE = Slice.utf8("lane");
   public static final Slice PLACEMENT = Slice.utf8("placement");
-  private static final Slice FRESH_SEQ = Slice.utf8("fresh_seq");
+  public static final Slice FRESH_SEQ = Slice.utf8("fresh_seq");
   private static final Slice EVENTS = Slice.utf8("events");
   public static final Slice EPOCH = Slice.utf8("epoch");
   public static final Slice SEQ = Slice.utf8("seq");
