@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what {@link BatchBuilder} wrote. Images may be views of the given bytes. */
+/** Reads what {@link BatchBuilder} wrote. Only a large image is a view of the given bytes. */
 public final class BatchParser {
   private static final Entry COMMIT = new Entry.Commit();
 
@@ -89,14 +89,16 @@ public final class BatchParser {
         in.readVarLong(), in.readVarLong(), in.readInt(), image(in), image(in), pages);
   }
 
-  /** A small row may wait for Kafka, and must not keep a large neighbour in memory meanwhile. */
+  /**
+   * A row may wait for Kafka or for its commit, and counts only as its own bytes meanwhile. A view
+   * would keep its whole batch alive. There is no room to copy a large one, and whoever takes that
+   * holds the {@link LargeRowLock} until it is sent or on disk.
+   */
   private static @Nullable Slice image(ByteReader in) {
     Slice image = in.readSized();
-    return image != null
-            && LargeRowLock.isLarge(image.array().length)
-            && !LargeRowLock.isLarge(image.length())
-        ? Slice.of(image.toArray())
-        : image;
+    return image == null || LargeRowLock.isLarge(image.length())
+        ? image
+        : Slice.of(image.toArray());
   }
 
   private static Entry selectedRow(ByteReader in) {
