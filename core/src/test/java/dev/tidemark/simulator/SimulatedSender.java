@@ -7,6 +7,7 @@ import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Outlet;
 import dev.tidemark.merge.delivery.Track;
+import dev.tidemark.merge.delivery.Written;
 import dev.tidemark.merge.shard.Places;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * One owner's writes. As in a node, a fiber of their own takes turns of the real {@link Delivery}.
@@ -137,11 +139,19 @@ final class SimulatedSender {
 
     /** Any partition may refuse something, so all are left to the outlet. */
     @Override
-    public Delivery.Sent<Oracle.Sent> write(Set<Destination> leftOut) {
+    public Map<Destination, Written> write(Set<Destination> leftOut) {
       if (commits()) {
         broker.travel(host);
       }
-      return new Delivery.Sent<>(Map.of(), records);
+      return Map.of();
+    }
+
+    /** A long turn comes in two portions, so that a refusal can lie in either. */
+    @Override
+    public void takeRest(Consumer<List<Outlet.Item<Oracle.Sent>>> portions) {
+      int cut = Math.min(records.size(), 32);
+      portions.accept(records.subList(0, cut));
+      portions.accept(records.subList(cut, records.size()));
     }
 
     @Override

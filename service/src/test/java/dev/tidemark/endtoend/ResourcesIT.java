@@ -90,6 +90,29 @@ class ResourcesIT {
     }
   }
 
+  /** Its records compress well, so little of the sender's room holds many. */
+  @Test
+  void aBulkWriteToAParkedTableFitsASmallHeap() {
+    try (Rig rig = withRows(small().heapMegabytes(128), "SELECT 0 AS id")) {
+      rig.startNodes();
+      rig.assertExact();
+      TopicAccess topics = new TopicAccess(rig);
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      topics.refuseWrites("rig.public.t", true);
+      server.execute("INSERT INTO t VALUES (1)");
+      rig.watch().await("it is parked", () -> rig.run("status").out().contains("records are kept"));
+
+      server.execute("INSERT INTO t SELECT generate_series(1, 300000)");
+      // This waits until the merger has caught up.
+      rig.run("resume", "--timeout=100").succeeded();
+
+      topics.refuseWrites("rig.public.t", false);
+      rig.watch().await("it is live", () -> rig.run("status", "--wait-live=10").code() == 0);
+      rig.run("verify").succeeded();
+      assertThat(rig.nodes().getFirst().log()).contains("has taken the parked records");
+    }
+  }
+
   /** Its record has over 200 MiB. */
   @Test
   void aRecordThatHasGrownPastTheHeapIsParkedAndDelivered() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,10 @@ public final class Delivery<R> {
      * Stores its records in the open transaction, in bulk. It leaves out these partitions, and the
      * rest of each that refuses something.
      */
-    Sent<R> write(Set<Destination> leftOut);
+    Map<Destination, Written> write(Set<Destination> leftOut);
+
+    /** Gives the records that {@link #write} has left out, in order, and few enough at a time. */
+    void takeRest(Consumer<List<Outlet.Item<R>>> portions);
 
     boolean commits();
 
@@ -35,9 +39,6 @@ public final class Delivery<R> {
      */
     void commit(Offsets offsets);
   }
-
-  /** Where a turn's records are, and those that it has left out, in order. */
-  public record Sent<R>(Map<Destination, Written> written, List<Outlet.Item<R>> rest) {}
 
   private final Outlet<R> outlet;
   private final Ledger ledger = new Ledger();
@@ -75,10 +76,9 @@ public final class Delivery<R> {
 
   public void deliver(Turn<R> turn) {
     begin();
-    Sent<R> sent =
-        turn.write(parking.backlogs().keySet().stream().map(Track::to).collect(Collectors.toSet()));
-    sent.written().forEach(ledger::note);
-    parking.route(sent.rest());
+    turn.write(parking.backlogs().keySet().stream().map(Track::to).collect(Collectors.toSet()))
+        .forEach(ledger::note);
+    turn.takeRest(parking::route);
     if (turn.commits()) {
       Set<Destination> inUse = used.getAndSet(null);
       if (inUse != null) {

@@ -52,8 +52,8 @@ public interface Outlet<R> {
   Written park(List<Item<R>> records);
 
   /**
-   * The first few megabytes of the committed records that are parked between these offsets. Empty
-   * if there is no memory for the first just now.
+   * The first of the committed records that are parked between these offsets. Empty if there is no
+   * memory for the first just now.
    *
    * @throws HoleException if any of those offsets is gone
    */

@@ -88,8 +88,10 @@ record KafkaOutlet(
   @Override
   public List<Item<LooseRecord>> read(long from, long end) {
     TopicPartition parked = partition(Topic.PARKED);
-    ParkedRecords read = new ParkedRecords();
-    reads.exactly(parked, from, end, piece -> read.add(piece.offset(), piece.key(), piece.value()));
+    ParkedRecords read = new ParkedRecords(clients.buffers().looseBytes());
+    reads
+        .sparing()
+        .exactly(parked, from, end, piece -> read.add(piece.offset(), piece.key(), piece.value()));
     if (read.items().isEmpty() && !read.isPutOff()) {
       throw new HoleException(parked());
     }

@@ -139,7 +139,7 @@ public final class KafkaShardLog implements ShardLog {
       sender =
           new Sender(
               "sender-" + shard,
-              new Committer(delivery, transaction, bookkeeping),
+              new Committer(delivery, transaction, bookkeeping, clients.buffers()),
               clients.buffers());
     } catch (RuntimeException e) {
       brokerClient.close();

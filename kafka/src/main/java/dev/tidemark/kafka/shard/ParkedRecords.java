@@ -32,14 +32,19 @@ final class ParkedRecords {
   /** Below the least that the journal needs, so every Kafka on which a node runs takes it. */
   private static final int PIECE_BYTES = 512 << 10;
 
-  private static final long READ_BYTES = 4 << 20;
   private static final Slice GOES_ON = Slice.utf8("+");
 
+  private final long readBytes;
   private final List<Item<LooseRecord>> items = new ArrayList<>();
   private PackedBytes pieces = new PackedBytes();
   private long firstOffset;
   private long bytes;
   private boolean isPutOff;
+
+  /** A read that ends with the record that takes it to this size. */
+  ParkedRecords(long readBytes) {
+    this.readBytes = readBytes;
+  }
 
   static List<LooseRecord> cut(Item<LooseRecord> item) {
     ByteWriter head = new ByteWriter(256);
@@ -79,7 +84,7 @@ final class ParkedRecords {
     items.add(
         new Item<>(new Track(to, record.table()), record, record.bytes(), firstOffset, offset + 1));
     bytes += record.bytes();
-    return bytes < READ_BYTES;
+    return bytes < readBytes;
   }
 
   /** Whether it has ended at a large record, as another thread is at work on one. */

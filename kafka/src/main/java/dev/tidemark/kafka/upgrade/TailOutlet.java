@@ -41,7 +41,7 @@ final class TailOutlet implements PendingBatches.Outlet, AutoCloseable {
       return;
     }
     for (PendingBatch batch : pendingBatches) {
-      batch.records().forEach(record -> write(batch.partition(), record));
+      batch.forEachRecord(record -> write(batch.partition(), record));
     }
   }
 

@@ -50,7 +50,7 @@ class ParkedRecordsTest {
   }
 
   private static List<Item<LooseRecord>> read(List<LooseRecord> pieces) {
-    ParkedRecords read = new ParkedRecords();
+    ParkedRecords read = new ParkedRecords(4 << 20);
     long offset = 10;
     for (LooseRecord piece : pieces) {
       read.add(

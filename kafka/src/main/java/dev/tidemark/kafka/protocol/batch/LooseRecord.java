@@ -10,9 +10,11 @@ import dev.tidemark.bytes.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +37,16 @@ public record LooseRecord(
     this(key, headers, value == null ? null : PackedBytes.of(value));
   }
 
-  public static List<LooseRecord> allOf(MemoryRecords sealed) {
-    List<LooseRecord> records = new ArrayList<>();
-    sealed
-        .batches()
-        .forEach(batch -> StoredRecords.visit(batch, record -> records.add(of(record))));
-    return records;
+  /** Opens one record at a time. */
+  public static void forEach(MemoryRecords sealed, Consumer<LooseRecord> visitor) {
+    for (RecordBatch batch : sealed.batches()) {
+      StoredRecords.visit(
+          batch,
+          record -> {
+            visitor.accept(of(record));
+            return true;
+          });
+    }
   }
 
   public static LooseRecord of(StoredRecords.Stored record) {

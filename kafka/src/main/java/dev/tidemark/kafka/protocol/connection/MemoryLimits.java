@@ -43,6 +43,14 @@ public final class MemoryLimits {
     return Math.clamp(heapBytes / 16 / Math.max(1, senders.get()), SMALLEST_BYTES, batchBytes);
   }
 
+  /**
+   * How much of a shard's output may be open as single records, on its way to or from being parked.
+   * Short records then take up to five times as much.
+   */
+  public long looseBytes() {
+    return batchBytes() / 2;
+  }
+
   /** For one of so many shards. Each can hold two fetches, and as much again that it has opened. */
   public int journalFetchBytes(int shards) {
     return (int) Math.clamp(heapBytes / 24 / shards, SMALLEST_BYTES, 1 << 20);

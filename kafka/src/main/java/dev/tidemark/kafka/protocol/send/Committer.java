@@ -3,14 +3,14 @@ package dev.tidemark.kafka.protocol.send;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.connection.Destinations;
+import dev.tidemark.kafka.protocol.connection.MemoryLimits;
 import dev.tidemark.kafka.protocol.connection.Outcome;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Outlet;
-import dev.tidemark.merge.delivery.Track;
-import java.util.ArrayList;
+import dev.tidemark.merge.delivery.Written;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -18,13 +18,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Carries a shard's turns out as {@link Delivery} decides. It takes over the transaction. */
 public record Committer(
-    Delivery<LooseRecord> delivery, OpenTransaction transaction, Bookkeeping bookkeeping)
+    Delivery<LooseRecord> delivery,
+    OpenTransaction transaction,
+    Bookkeeping bookkeeping,
+    MemoryLimits buffers)
     implements Sender.Worker {
   /**
    * What a shard commits besides its output.
@@ -78,18 +81,20 @@ public record Committer(
 
   private final class Steps implements Delivery.Turn<LooseRecord> {
     private final Sender.Turn turn;
+    private final LeftOutBatches rest;
 
     Steps(Sender.Turn turn) {
       this.turn = turn;
+      rest = new LeftOutBatches(turn.release(), buffers.looseBytes());
     }
 
     @Override
-    public Delivery.Sent<LooseRecord> write(Set<Destination> leftOut) {
-      Map<TopicPartition, Outcome> outcomes = new HashMap<>();
+    public Map<Destination, Written> write(Set<Destination> leftOut) {
+      Map<Destination, Written> written = new HashMap<>();
       for (TopicPartition partition : Destinations.partitions(leftOut)) {
         Deque<PendingBatch> queue = turn.queues().remove(partition);
         if (queue != null) {
-          outcomes.put(partition, Writes.leaveOut(queue, null, turn.release()));
+          note(partition, Writes.leaveOut(queue, null, turn.release()), written);
         }
       }
       // A turn with only a checkpoint and a report goes in one request with its offsets.
@@ -97,19 +102,27 @@ public record Committer(
         Map<TopicPartition, Deque<PendingBatch>> now = new HashMap<>(turn.queues());
         now.remove(bookkeeping.reports());
         turn.queues().keySet().retainAll(Set.of(bookkeeping.reports()));
-        outcomes.putAll(transaction.offer(now, turn.queues().keySet(), turn.release()));
+        transaction
+            .offer(now, turn.queues().keySet(), turn.release())
+            .forEach((partition, outcome) -> note(partition, outcome, written));
       }
-      var sent = new Delivery.Sent<LooseRecord>(new HashMap<>(), new ArrayList<>());
-      outcomes.forEach((partition, outcome) -> {
-        if (bookkeeping.all().contains(partition)) {
-          outcome.orThrow();
-        } else {
-          Destination to = Destinations.of(partition);
-          sent.written().compute(to, (_, _) -> outcome.written());
-          outcome.rest().forEach(batch -> sent.rest().addAll(items(to, batch)));
-        }
-      });
-      return sent;
+      return written;
+    }
+
+    private void note(
+        TopicPartition partition, Outcome outcome, Map<Destination, Written> written) {
+      if (bookkeeping.all().contains(partition)) {
+        outcome.orThrow();
+      } else {
+        Destination to = Destinations.of(partition);
+        written.compute(to, (_, _) -> outcome.written());
+        rest.add(to, outcome.rest());
+      }
+    }
+
+    @Override
+    public void takeRest(Consumer<List<Outlet.Item<LooseRecord>>> portions) {
+      rest.take(portions);
     }
 
     @Override
@@ -125,12 +138,6 @@ public record Committer(
               .apply(offsets, transaction.manifest(turn.queues(), /* finishes= */ false)));
       transaction.store(turn.queues(), turn.release());
       transaction.commit(turn.afterCommit());
-    }
-
-    private static List<Outlet.Item<LooseRecord>> items(Destination to, MemoryRecords batch) {
-      return LooseRecord.allOf(batch).stream()
-          .map(record -> new Outlet.Item<>(new Track(to, record.table()), record, record.bytes()))
-          .toList();
     }
   }
 }

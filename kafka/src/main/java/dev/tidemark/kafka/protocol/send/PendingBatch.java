@@ -10,8 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,14 +141,23 @@ public final class PendingBatch {
   }
 
   /** Encodes it, for a writer that must choose among its records. */
-  public List<LooseRecord> records() {
-    return LooseRecord.allOf(batch().seal());
+  public void forEachRecord(Consumer<LooseRecord> visitor) {
+    LooseRecord.forEach(batch().seal(), visitor);
   }
 
-  /** Puts these in place of its {@link #records}. */
-  void keepOnly(List<LooseRecord> records) {
+  /** Encodes it anew without the other records, and returns whether any is left. */
+  boolean keepOnly(Predicate<LooseRecord> isKept) {
+    MemoryRecords all = batch().seal();
+    parts.add(builder ->
+        LooseRecord.forEach(
+            all,
+            record -> {
+              if (isKept.test(record)) {
+                record.addTo(builder);
+              }
+            }));
     encoding = null;
-    records.forEach(record -> parts.add(record::addTo));
+    return batch().records() > 0;
   }
 
   private EncodedBatch encode() {

@@ -133,14 +133,7 @@ public final class RecordsAhead implements PendingBatches.Outlet {
 
   /** Takes the repeats out of the batch, and returns whether other records remain. */
   private boolean goesBeyond(PendingBatch batch) {
-    List<LooseRecord> rest = new ArrayList<>();
-    for (LooseRecord record : batch.records()) {
-      if (!repeats(track(batch.partition(), record), record)) {
-        rest.add(record);
-      }
-    }
-    batch.keepOnly(rest);
-    return !rest.isEmpty();
+    return batch.keepOnly(record -> !repeats(track(batch.partition(), record), record));
   }
 
   private static Track track(TopicPartition in, LooseRecord record) {
