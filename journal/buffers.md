@@ -7,7 +7,10 @@ The others were judged by their keys. Heap dumps of nodes that ran out of memory
 
 | what | grew with | bound |
 |---|---|---|
-| A lane's [doubtful commits](bugs/outage-in-mid-copy-filled-the-heap.md) | Commits while no node ran | 1,024, or those of 5 s |
+| [Doubtful commits, and the index of a spilled window](bugs/outage-in-the-copy-of-many-tables.md) | Commits while no node ran | An eighth of the shard's budget; on disk |
+| The [batches of rows that wait for Kafka](bugs/backfill-kept-journal-batches-alive.md) | Lanes, squared | Rows are copies. |
+| [Changes that wait for their commit](bugs/arrow-rows-waited-outside-the-budget.md) | Lanes, times 256 KiB | They spill. |
+| [Records that are being parked or drained](bugs/parking-opened-a-whole-turn.md) | The backlog | Half a batch for each shard |
 | A large [journal batch of which a row was still held](bugs/large-batches-outlasted-their-turn.md) | Shards, times 64 MiB | One for the node |
 | A batch or a chunk [from a larger node](bugs/large-relay-killed-a-small-merger.md), and a row that a reader gets | The row | About a sixth of the heap |
 | A [record that has grown](bugs/row-grows-as-it-is-encoded.md) | Up to 13 times the row | It stays compressed, or is opened up to a quarter of the heap. |
@@ -33,7 +36,6 @@ The others were judged by their keys. Heap dumps of nodes that ran out of memory
 | Kafka's consumer of each shard's journal, and the pool of shared clients | With the square of `shards`: about 50 MB at 128 |
 | A journal fetch | A broker sends at least one batch, and a large relay makes them up to 8 MiB. Many shards that are all behind can hold two each. |
 | `RollCalls` | Up to 0.5 MB for each shard, while it merges log that has no heartbeats |
-| The index of a spilled window | 2 KiB for each spill: from 0.05% of the window with 8 shards on 256 MB, to about 1% with 128, and more if many tables share a shard's budget |
 | `BatchStarts`, the replayer's bookmarks, `Outbox`'s index | Tens to hundreds of bytes for each second of an open window, or each batch on disk |
 
 ## Storage

@@ -86,19 +86,11 @@ public record Change(
     }
   }
 
-  public Change withImages(@Nullable Slice newBefore, @Nullable Slice newAfter) {
-    return new Change(
-        seq,
-        pos,
-        newBefore,
-        newAfter,
-        txid,
-        commitMicros,
-        origin,
-        afterSeq,
-        otherHalf,
-        number,
-        alteration);
+  /** The length of its images together. */
+  public long imageBytes() {
+    return (long) (before == null ? 0 : before.length())
+        + (after == null ? 0 : after.length())
+        + (otherHalf == null ? 0 : otherHalf.length());
   }
 
   public Change following(long tableSeq) {

@@ -2,6 +2,7 @@ package dev.tidemark.output;
 
 import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
+import java.util.List;
 
 /**
  * Takes one shard's records in order. They reach consumers by the time that the shard next commits.
@@ -26,6 +27,11 @@ public interface Output {
 
   /** Gives up those of the lane's records so far that their topics have refused. */
   default void discard(Placement table, int lane) {}
+
+  /** The changes that it has been given, and that wait for more of their transaction. */
+  default List<WaitingChanges> waiting() {
+    return List.of();
+  }
 
   /** For records that an earlier owner of the shard has been given. None of them is written. */
   Output muted();

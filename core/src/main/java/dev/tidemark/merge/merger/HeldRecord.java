@@ -1,12 +1,11 @@
 package dev.tidemark.merge.merger;
 
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.window.SpillManager;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.WaitingChanges;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,14 @@ final class HeldRecord {
     }
   }
 
+  private record ParkedChange(Target target, Lane lane, WaitingChanges change)
+      implements Consumer<RecordFlags> {
+    @Override
+    public void accept(RecordFlags ending) {
+      target.write(lane, change.take().getFirst(), ending);
+    }
+  }
+
   private final Target target;
   private @Nullable Consumer<RecordFlags> held;
 
@@ -42,22 +49,16 @@ final class HeldRecord {
     held = record;
   }
 
-  /**
-   * A held change is a view of its batch. A transaction can leave one in each of thousands of
-   * lanes, each of another batch, so small ones are copied and large ones go to disk.
-   */
+  /** A transaction can leave a change in each of thousands of lanes, so those count as waiting. */
   void park(SpillManager spills) {
-    if (held instanceof HeldChange(Target _, Lane lane, Change change)) {
-      Change bare = change.withImages(null, null).withOtherHalf(null);
-      Supplier<@Nullable Slice> before = spills.park(change.before());
-      Supplier<@Nullable Slice> after = spills.park(change.after());
-      Supplier<@Nullable Slice> other = spills.park(change.otherHalf());
-      held =
-          ending ->
-              target.write(
-                  lane,
-                  bare.withImages(before.get(), after.get()).withOtherHalf(other.get()),
-                  ending);
+    if (held instanceof HeldChange(Target _, Lane lane, Change change)
+        && change.alteration() == null) {
+      WaitingChanges waiting = new WaitingChanges();
+      waiting.add(change);
+      held = new ParkedChange(target, lane, waiting);
+    }
+    if (held instanceof ParkedChange parked) {
+      spills.count(parked.change());
     }
   }
 

@@ -148,7 +148,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
               .forEach(lane -> apply(lane, _ -> SourceChanges.truncate(lane, relation)));
       case Entry.Altered altered -> altered(altered);
     }
-    // A row is a view of its batch, which may be large.
+    // A row may be large.
     merging = null;
   }
 
@@ -191,12 +191,14 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.mustSave = true;
   }
 
-  /** Lets go of the batch that has just been merged, as its transaction goes on. */
+  /** Call after each batch whose transaction goes on, to keep what waits within the budget. */
   public void parkHeldChanges() {
     for (LaneState lane : shard.touched) {
       lane.output.emitter.park();
       lane.eventsWriter.park();
     }
+    shard.output.waiting().forEach(shard.spills::count);
+    shard.spills.spillWaiting();
   }
 
   public MergerState save() {

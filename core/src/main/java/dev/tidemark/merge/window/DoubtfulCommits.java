@@ -2,28 +2,22 @@ package dev.tidemark.merge.window;
 
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Token;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.function.Predicate;
 
 /**
  * A lane's commits that no logged token has seen yet. Log that was written while no node ran has no
- * tokens, and can have any number of commits. Those are joined into spans of ids. That can only
- * keep a window open further back, which changes no output.
+ * tokens, and can have any number of commits. Once the shard has no room to keep them apart, they
+ * are joined into a span of ids. That can only keep a window open further back, which changes no
+ * output. A span may hold the id of a long transaction, and then lasts as long.
  */
-final class DoubtfulCommits {
-  private static final int MOST_APART = 1024;
-
-  /**
-   * Heartbeats come far more often. A span may hold the id of a long transaction, and then lasts as
-   * long.
-   */
-  private static final long SILENT_MICROS = 5_000_000;
+final class DoubtfulCommits implements AutoCloseable {
+  private static final int SPAN_BYTES = 48;
 
   /** {@code pos} is that of its first commit. */
   private record Span(long firstTxid, long lastTxid, long pos) {
-    Span and(Span later) {
-      return new Span(
-          Math.min(firstTxid, later.firstTxid), Math.max(lastTxid, later.lastTxid), pos);
+    Span and(long txid) {
+      return new Span(Math.min(firstTxid, txid), Math.max(lastTxid, txid), pos);
     }
 
     boolean isSeenBy(Token token) {
@@ -33,30 +27,29 @@ final class DoubtfulCommits {
     }
   }
 
-  private final Deque<Span> spans = new ArrayDeque<>();
+  private final SpillManager spills;
+  private final ArrayList<Span> spans = new ArrayList<>();
   private long lastPos;
 
-  /** When the source made the first commit after the last token; zero before that. */
-  private long silentFromMicros;
+  DoubtfulCommits(SpillManager spills) {
+    this.spills = spills;
+  }
 
   void add(Entry.Begin commit) {
     if (!spans.isEmpty() && lastPos == commit.pos()) {
       return;
     }
     lastPos = commit.pos();
-    silentFromMicros = silentFromMicros == 0 ? commit.commitMicros() : silentFromMicros;
-    if (spans.size() >= MOST_APART
-        && Math.abs(commit.commitMicros() - silentFromMicros) > SILENT_MICROS) {
-      Span all = spans.stream().reduce(Span::and).orElseThrow();
-      spans.clear();
-      spans.add(all);
+    if (spans.isEmpty() || spills.hasRoomForDoubts()) {
+      spans.add(new Span(commit.txid(), commit.txid(), commit.pos()));
+      spills.doubtsResized(SPAN_BYTES);
+    } else {
+      spans.add(spans.removeLast().and(commit.txid()));
     }
-    spans.add(new Span(commit.txid(), commit.txid(), commit.pos()));
   }
 
   void logged(Token token) {
-    silentFromMicros = 0;
-    spans.removeIf(span -> span.isSeenBy(token));
+    forget(span -> span.isSeenBy(token));
   }
 
   /** The position of the first; the largest number if there is none. */
@@ -66,5 +59,17 @@ final class DoubtfulCommits {
 
   int spans() {
     return spans.size();
+  }
+
+  @Override
+  public void close() {
+    forget(_ -> true);
+  }
+
+  private void forget(Predicate<Span> isOver) {
+    long before = spans.size();
+    spans.removeIf(isOver);
+    spans.trimToSize();
+    spills.doubtsResized(SPAN_BYTES * (spans.size() - before));
   }
 }

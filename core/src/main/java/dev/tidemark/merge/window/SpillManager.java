@@ -1,28 +1,30 @@
 package dev.tidemark.merge.window;
 
-import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.SpillFile;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.RowMultiset;
+import dev.tidemark.output.WaitingChanges;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one shard's windows within its memory budget, by spilling the largest. */
+/** Keeps one shard's windows and waiting changes within its memory budget, by spilling them. */
 public final class SpillManager {
   /** Files are left behind at this size, so that trimmed windows give their room back. */
   private static final long FILE_BYTES = 256L << 20;
 
-  private static final int PARKED_IN_MEMORY_BYTES = 4 << 10;
-
   private long budgetBytes;
   private final Path directory;
   private final Set<WindowBuffer> backlogs = new LinkedHashSet<>();
+  private final List<WaitingChanges> waiting = new ArrayList<>();
   private long heldBytes;
+  private long doubtBytes;
   private long spilledBytes;
   private @Nullable SharedSpill file;
   private @Nullable SpillFile parking;
@@ -32,7 +34,10 @@ public final class SpillManager {
     setBudget(budgetBytes);
   }
 
-  /** Half of the budget holds windows, and half folds one. */
+  /**
+   * Half of the budget holds windows. The other folds one, or holds a transaction's waiting
+   * changes.
+   */
   public void setBudget(long bytes) {
     budgetBytes = bytes / 2;
     spillExcess();
@@ -46,22 +51,27 @@ public final class SpillManager {
     return new RowMultiset(hasher, budgetBytes, directory);
   }
 
-  /** Keeps a copy of the image, to be taken once. */
-  public Supplier<@Nullable Slice> park(@Nullable Slice image) {
-    if (image == null || image.length() <= PARKED_IN_MEMORY_BYTES) {
-      Slice copy = image == null ? null : Slice.of(image.toArray());
-      return () -> copy;
-    }
-    if (parking == null) {
-      parking = new SpillFile(directory);
-    }
-    SpillFile target = parking;
-    long offset = target.size();
-    target.append(image);
-    return () -> target.blocksFrom(offset).next();
+  /** Names changes for the next {@link #spillWaiting}. */
+  public void count(WaitingChanges changes) {
+    waiting.add(changes);
   }
 
-  /** Once no parked image is needed any more. */
+  /**
+   * Spills all that has been counted if it exceeds the budget, as that gives the largest blocks. A
+   * large row always goes, since it must not outlast the {@link LargeRowLock}.
+   */
+  public void spillWaiting() {
+    boolean exceeds = waiting.stream().mapToLong(WaitingChanges::heldBytes).sum() > budgetBytes;
+    for (WaitingChanges changes : waiting) {
+      if (exceeds || LargeRowLock.isLarge(changes.heldBytes())) {
+        parking = parking == null ? new SpillFile(directory) : parking;
+        changes.spill(parking);
+      }
+    }
+    waiting.clear();
+  }
+
+  /** Once no change waits any more. */
   public void clearParking() {
     if (parking != null) {
       parking.close();
@@ -71,6 +81,15 @@ public final class SpillManager {
 
   public long spilledBytes() {
     return spilledBytes;
+  }
+
+  /** {@link DoubtfulCommits} cannot spill, and get a quarter as much as the windows. */
+  boolean hasRoomForDoubts() {
+    return doubtBytes < budgetBytes / 4;
+  }
+
+  void doubtsResized(long deltaBytes) {
+    doubtBytes += deltaBytes;
   }
 
   void opened(WindowBuffer backlog) {

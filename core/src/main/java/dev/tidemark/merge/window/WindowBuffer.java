@@ -7,6 +7,7 @@ import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -23,7 +24,7 @@ import java.util.List;
 final class WindowBuffer implements AutoCloseable {
   private static final int BLOCK_BYTES = 32 << 10;
   static final int BUCKET_BITS = 8;
-  private static final int BUCKETS = 1 << BUCKET_BITS;
+  static final int BUCKETS = 1 << BUCKET_BITS;
 
   /** Receives one half of a change. */
   interface Visitor {
@@ -35,23 +36,13 @@ final class WindowBuffer implements AutoCloseable {
     long lastPos;
   }
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Run(SharedSpill file, long[] edges, long lastPos, long number) {
-    void scan(int bucket, Visitor visitor) {
-      if (edges[bucket] < edges[bucket + 1]) {
-        read(file.blockAt(edges[bucket]), visitor);
-      }
-    }
-  }
-
   private final SpillManager spills;
   private final Deque<Block> blocks = new ArrayDeque<>();
-  private final Deque<Run> runs = new ArrayDeque<>();
+  private final SpilledRuns runs = new SpilledRuns();
   private long heldBytes;
-  private long spillCount;
 
-  /** How many of the last runs are in no {@link WindowArchive} yet, unless they are trimmed. */
-  private int unarchivedRuns;
+  /** How many runs it had written when a {@link WindowArchive} last took them. */
+  private long archivedRuns;
 
   WindowBuffer(SpillManager spills) {
     this.spills = spills;
@@ -64,7 +55,7 @@ final class WindowBuffer implements AutoCloseable {
 
   /** How many runs it has ever written. */
   long spills() {
-    return spillCount;
+    return runs.count();
   }
 
   void add(long pos, long hash, long txid, long count, Slice image) {
@@ -86,13 +77,14 @@ final class WindowBuffer implements AutoCloseable {
 
   /** The first part of {@link #scan}, less the runs of so many earlier {@link #spills}. */
   void scanSpilled(long skipped, long fromPos, Chunk chunk, Visitor visitor) {
-    for (Run run : List.copyOf(runs)) {
-      if (run.number() >= skipped && run.lastPos() >= fromPos) {
-        for (int bucket = firstBucket(chunk); bucket <= lastBucket(chunk); bucket++) {
-          run.scan(bucket, visitor);
-        }
-      }
-    }
+    runs.forEach(
+        skipped,
+        fromPos,
+        run -> {
+          for (int bucket = firstBucket(chunk); bucket <= lastBucket(chunk); bucket++) {
+            run.scan(bucket, visitor);
+          }
+        });
   }
 
   /** The second part of {@link #scan}. */
@@ -109,9 +101,10 @@ final class WindowBuffer implements AutoCloseable {
     if (!blocks.isEmpty()) {
       spills.spill(this);
     }
-    List<Run> fresh = runs.stream().skip(Math.max(0, runs.size() - unarchivedRuns)).toList();
+    List<SpilledRuns.Run> fresh = new ArrayList<>();
+    runs.forEach(archivedRuns, 0, fresh::add);
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      for (Run run : fresh) {
+      for (SpilledRuns.Run run : fresh) {
         run.scan(bucket, visitor);
       }
     }
@@ -119,14 +112,12 @@ final class WindowBuffer implements AutoCloseable {
   }
 
   void markArchived() {
-    unarchivedRuns = 0;
+    archivedRuns = runs.count();
   }
 
   /** Drops what it cheaply can of the halves below this position. */
   void trim(long pos) {
-    while (!runs.isEmpty() && runs.getFirst().lastPos() < pos) {
-      runs.removeFirst().file().release();
-    }
+    runs.trim(pos);
     while (!blocks.isEmpty() && blocks.getFirst().lastPos < pos) {
       resized(-blocks.removeFirst().halves.length());
     }
@@ -142,16 +133,7 @@ final class WindowBuffer implements AutoCloseable {
           (hash, txid, count, image) -> write(buckets[bucket(hash)], hash, txid, count, image));
     }
     resized(-heldBytes);
-    long[] edges = new long[BUCKETS + 1];
-    for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      edges[bucket] = file.size();
-      if (buckets[bucket].length() > 0) {
-        file.append(buckets[bucket].slice());
-      }
-    }
-    edges[BUCKETS] = file.size();
-    runs.add(new Run(file.share(), edges, lastPos, spillCount++));
-    unarchivedRuns++;
+    runs.add(file, buckets, lastPos);
   }
 
   @Override

@@ -49,13 +49,14 @@ public final class Windows implements AutoCloseable {
   private final WindowBuffer backlog;
   private final DividedBuckets buckets;
   private final Map<Long, Window> open = new LinkedHashMap<>();
-  private final DoubtfulCommits doubtful = new DoubtfulCommits();
+  private final DoubtfulCommits doubtful;
   private final long savedDoubtfulFrom;
 
   /** {@code transaction} gives the one that is being merged, or else the last one. */
   public Windows(
       SpillManager spills, WindowStore store, Supplier<Entry.Begin> transaction, Saved saved) {
     this.transaction = transaction;
+    this.doubtful = new DoubtfulCommits(spills);
     this.backlog = new WindowBuffer(spills);
     this.archive = new WindowArchive(spills, store, saved.archive());
     this.buckets = new DividedBuckets(spills, archive, backlog);
@@ -224,6 +225,7 @@ public final class Windows implements AutoCloseable {
   @Override
   public void close() {
     buckets.close();
+    doubtful.close();
     backlog.close();
     archive.close();
   }

@@ -14,6 +14,7 @@ import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
+import dev.tidemark.output.WaitingChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -48,11 +49,12 @@ public final class OutputSplitter {
   private final @Nullable RowHasher keys;
   private final Pieces pieces;
 
-  private final List<Change> run = new ArrayList<>();
+  private final WaitingChanges run = new WaitingChanges();
   private long runBytes;
+  private long lastRunSeq;
 
   // Rows that are being cut anew, and what they have in common.
-  private final Segment.Builder recut = new Segment.Builder(this::addRecut);
+  private Segment.Builder recut = new Segment.Builder(this::addRecut);
   private final List<CountedRow> heldReads = new ArrayList<>();
   private int recutEntries;
   private long heldKey;
@@ -102,23 +104,18 @@ public final class OutputSplitter {
   }
 
   private static long bytesOf(Change change) {
-    Slice before = change.before();
-    Slice after = change.after();
-    Slice otherHalf = change.otherHalf();
-    return (long) RECORD_BYTES
-        + (before == null ? 0 : before.length())
-        + (after == null ? 0 : after.length())
-        + (otherHalf == null ? 0 : otherHalf.length());
+    return RECORD_BYTES + change.imageBytes();
   }
 
   /** As {@link Output#change}. */
   public void change(Change change, RecordFlags last) {
     releaseReads();
     boolean alone = change.alteration() != null;
-    if (!run.isEmpty() && (alone || run.getLast().seq() + 1 != change.seq())) {
+    if (!run.isEmpty() && (alone || lastRunSeq + 1 != change.seq())) {
       endRun(RecordFlags.MORE);
     }
     run.add(change);
+    lastRunSeq = change.seq();
     runBytes += bytesOf(change);
     if (alone || format != Format.ARROW || last != RecordFlags.MORE || runBytes >= RUN_BYTES) {
       endRun(last);
@@ -154,11 +151,18 @@ public final class OutputSplitter {
       releaseReads();
     }
     recut.flush();
+    // Its buffer has grown, and each of thousands of lanes would keep one.
+    recut = new Segment.Builder(this::addRecut);
   }
 
   /** Whether it holds rows back. It never does after a record that is the last at its position. */
   public boolean isHolding() {
     return !run.isEmpty() || !heldReads.isEmpty();
+  }
+
+  /** The changes of the arrow record that is not complete yet. */
+  public WaitingChanges waiting() {
+    return run;
   }
 
   /** Hands on what it holds, as the lane goes on under another shape. */
@@ -169,14 +173,13 @@ public final class OutputSplitter {
 
   private void endRun(RecordFlags last) {
     if (!run.isEmpty()) {
-      List<Change> changes = List.copyOf(run);
+      List<Change> changes = run.take();
       pieces.add(
           runBytes + rowWeightBytes * changes.size(),
           sink -> {
             number(changes, sink);
             codec.changes(changes, last, sink);
           });
-      run.clear();
       runBytes = 0;
     }
   }

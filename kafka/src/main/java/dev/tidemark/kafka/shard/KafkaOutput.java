@@ -20,6 +20,7 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.SchemaJson;
+import dev.tidemark.output.WaitingChanges;
 import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.output.encoding.OutputSplitter;
 import java.util.HashMap;
@@ -170,6 +171,11 @@ final class KafkaOutput implements Output {
     pendingBatches.interpose(() -> discard.accept(track));
   }
 
+  @Override
+  public List<WaitingChanges> waiting() {
+    return holding.stream().map(OutputSplitter::waiting).toList();
+  }
+
   /** An arrow record's rows wait for one another, and a commit inside a transaction leaves some. */
   @Override
   public Output muted() {
@@ -199,6 +205,11 @@ final class KafkaOutput implements Output {
 
       @Override
       public void schema(Lane lane, long seq, long pos) {}
+
+      @Override
+      public List<WaitingChanges> waiting() {
+        return KafkaOutput.this.waiting();
+      }
 
       @Override
       public Output muted() {
