@@ -51,7 +51,7 @@ final class ParkedSalvage {
   private final Map<Track, Long> freshSeqs = new HashMap<>();
   private final SortedMap<Track, Backlog> backlogs = new TreeMap<>();
   private final SortedMap<Long, Long> strays = new TreeMap<>();
-  private ParkedRecords pieces = new ParkedRecords();
+  private ParkedRecords pieces = new ParkedRecords(/* readBytes= */ 0);
 
   /** It looks only for the tracks that have {@code reportedSeqs}. */
   ParkedSalvage(Topics topics, CommittedReads reads, Map<Track, Long> reportedSeqs) {
@@ -95,7 +95,7 @@ final class ParkedSalvage {
     }
     if (piece.key() == null) {
       pieces.items().forEach(this::count);
-      pieces = new ParkedRecords();
+      pieces = new ParkedRecords(/* readBytes= */ 0);
     }
   }
 
