@@ -1,12 +1,15 @@
 package dev.tidemark.source.postgres;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Commit;
+import dev.tidemark.source.Source;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.TcpProxy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,6 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +61,55 @@ class WraparoundIT {
       assertThat(commits.getLast().events().size()).isEqualTo(2);
       assertThat(database.read(shape)).hasSize(3);
     }
+  }
+
+  /**
+   * The server's first word on its ids is made to look almost 2³¹ transactions old, as it is after
+   * ten hours at 60,000 a second. A row that cannot be sent then makes the tail open new streams.
+   */
+  @Test
+  void aTailThatHasRunForBillionsOfTransactionsWidensIdsRightlyInItsNextStream() throws Exception {
+    try (PostgresServer server = PostgresServer.start("autovacuum = off");
+        TestDatabase database = new TestDatabase(server, "TEMPLATE template0 ENCODING EUC_JP");
+        TcpProxy proxy = new TcpProxy(server.port())) {
+      database.acceptedRisks.add("unconvertible_text");
+      database.execute("VACUUM FREEZE");
+      database.disconnect();
+      skipTo(server, WRAP + 1000);
+      database.execute("CREATE TABLE t (c text)");
+      database.capture("t");
+      database.disconnect();
+      AtomicBoolean aged = new AtomicBoolean();
+      proxy.watch(() -> ageFirstAnswer(aged));
+      String url = server.url(database.name).replace(":" + server.port(), ":" + proxy.port());
+      Source source = database.source(url, database.name, "unconvertible_text");
+      LogRecorder log = database.closeLater(new LogRecorder(source.tail("relay")));
+      for (int row = 0; row < 200; row++) {
+        database.execute("INSERT INTO t VALUES ('before')");
+      }
+      log.drain(database.session());
+
+      database.execute("INSERT INTO t VALUES (convert_from('\\xfefe', 'EUC_JP'))");
+      String id = database.query("INSERT INTO t VALUES ('after') RETURNING pg_current_xact_id()");
+
+      assertThat(aged).isTrue();
+      assertThat(log.drain(database.session()).stream().map(Commit::txid))
+          .contains(Long.valueOf(id));
+    }
+  }
+
+  private static TcpProxy.Watcher ageFirstAnswer(AtomicBoolean aged) {
+    AtomicBoolean asked = new AtomicBoolean();
+    return (request, bytes, length) -> {
+      String text = new String(bytes, 0, length, ISO_8859_1);
+      Matcher id = Pattern.compile("\\d{11}").matcher(text);
+      if (request && text.contains("SELECT pg_snapshot_xmax(pg_current_snapshot())::text")) {
+        asked.set(true);
+      } else if (!request && asked.get() && id.find() && !aged.getAndSet(true)) {
+        String older = String.valueOf(Long.parseLong(id.group()) - (1L << 31) + 100);
+        System.arraycopy(older.getBytes(ISO_8859_1), 0, bytes, id.start(), older.length());
+      }
+    };
   }
 
   /** The next transaction gets this id. Whatever is to be read afterwards must be frozen. */

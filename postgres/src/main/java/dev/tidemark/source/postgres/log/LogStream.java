@@ -46,7 +46,7 @@ final class LogStream implements AutoCloseable {
 
   /** Makes the decoder for a stream. */
   interface Decoders {
-    LogDecoder open(Wire wire, LogText text);
+    LogDecoder open(Wire wire, LogText text, long recentTxid);
   }
 
   /** Is given each of {@code pgoutput}'s messages, and may read its body. */
@@ -94,6 +94,8 @@ final class LogStream implements AutoCloseable {
     silence = new Silence(database, connect);
     shutdownWatch = new ShutdownWatch(database);
     senderPid = database.number("SELECT pg_backend_pid()");
+    // The slot keeps the server from going 2³¹ ids beyond any transaction that it has yet to send.
+    long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     database.execute(RAISE_DECODING_MEMORY);
     database.execute(
         "SET lock_timeout = 0; SET client_min_messages = %s; SET wal_sender_timeout = %d"
@@ -116,7 +118,7 @@ final class LogStream implements AutoCloseable {
       }
     }
 
-    decoder = decoders.open(wire, text);
+    decoder = decoders.open(wire, text, recentTxid);
     pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
     shutdownWatch.start();
   }

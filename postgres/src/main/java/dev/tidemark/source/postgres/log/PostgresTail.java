@@ -113,7 +113,6 @@ public final class PostgresTail implements LogTail {
       new ServerChecks(database, names, options, installation.role()).requireNoForgers();
     }
     MarkReader marks = new MarkReader(options.markKey().get(), secrets, keylessUntil);
-    long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     gates = options.gates().inLog(boot);
 
     beside = connector.openRightsWatch();
@@ -135,7 +134,7 @@ public final class PostgresTail implements LogTail {
             options,
             guard);
     decoders =
-        (wire, text) ->
+        (wire, text, recentTxid) ->
             new LogDecoder(
                 wire, text, messages, gates, rights, options, recentTxid, unsent, undecoded);
     stream =
