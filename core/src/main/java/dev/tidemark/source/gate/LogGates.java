@@ -103,7 +103,10 @@ public final class LogGates {
     return gate == null || !Collections.disjoint(gate.logged(), gates.lists().all());
   }
 
-  /** Until {@link #open}, the tail is read only for its commits: nothing passes or changes. */
+  /**
+   * Until {@link #open}, the tail is read only for its commits: nothing passes or changes. It must
+   * still deliver every commit that it otherwise could, if need be with no entry.
+   */
   public void skim() {
     skims = true;
   }

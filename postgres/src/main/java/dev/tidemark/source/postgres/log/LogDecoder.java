@@ -209,6 +209,11 @@ final class LogDecoder implements AutoCloseable {
   private void deliver(LogListener listener) {
     if (transaction.deliver(listener, commitPos, txid, commitMicros)) {
       deliveredPos = commitPos;
+    } else if (gates.skims()) {
+      // The gates decide whether a commit has anything to deliver, and a skim does not ask them.
+      listener.begin(commitPos, txid, commitMicros);
+      listener.commit();
+      deliveredPos = commitPos;
     }
   }
 }
