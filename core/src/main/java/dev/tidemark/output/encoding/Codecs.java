@@ -40,11 +40,12 @@ public final class Codecs {
 
   /** The same, for rows that are known to keep their lanes. */
   public static boolean changesKeyBytes(Capture old, Capture next) {
-    if (old.isCompacted() || next.isCompacted()) {
-      return !DebeziumCodec.haveSameKeys(old, next);
+    if (!old.sinkKey().map(SinkKey::columns).equals(next.sinkKey().map(SinkKey::columns))) {
+      return true;
     }
-    return !old.sinkKey().map(SinkKey::columns).equals(next.sinkKey().map(SinkKey::columns))
-        || (old.sinkKey().isPresent() && !DebeziumCodec.haveSameKeySchemas(old, next));
+    return old.isCompacted() || next.isCompacted()
+        ? !DebeziumCodec.haveSameKeys(old, next)
+        : old.sinkKey().isPresent() && !DebeziumCodec.haveSameKeySchemas(old, next);
   }
 
   /** The codec of the early topic, whatever the table's format. */
