@@ -8,6 +8,8 @@ import dev.tidemark.model.table.TableRecord;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,17 @@ public final class EventsTopics {
   /** Whether no table is to be copied, whatever its name. */
   boolean areAllThereIs() {
     return !copiesAll && !copies.values().contains(true) && !wanted.values().contains(false);
+  }
+
+  /** All that decides which tables have only events. Empty if none can. */
+  Set<String> rulesOfCopying() {
+    Set<String> rules = new TreeSet<>();
+    if (!copiesAll || copies.values().contains(false)) {
+      rules.add("copy " + copiesAll + " events " + wantedByAll);
+      copies.forEach((section, copy) -> rules.add("copy " + copy + " " + section));
+      wanted.forEach((section, events) -> rules.add("events " + events + " " + section));
+    }
+    return rules;
   }
 
   /**

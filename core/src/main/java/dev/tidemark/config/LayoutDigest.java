@@ -15,6 +15,17 @@ public final class LayoutDigest {
   private LayoutDigest() {}
 
   public static String of(Config config) {
+    return digest(facts(config));
+  }
+
+  /** As {@link #of}, but an edit of {@code copy = false} changes it too. */
+  public static String withCopying(Config config) {
+    Set<String> facts = facts(config);
+    facts.addAll(config.eventsTopics().rulesOfCopying());
+    return digest(facts);
+  }
+
+  private static Set<String> facts(Config config) {
     Set<String> facts = new TreeSet<>();
     facts.add("shards " + (config.shardsAreSet() ? config.shards() : 0));
     facts.add("format " + config.output().format().name());
@@ -32,6 +43,10 @@ public final class LayoutDigest {
     config
         .ignoresDrops()
         .forEach((section, ignores) -> facts.add("ignore " + ignores + " " + section));
+    return facts;
+  }
+
+  private static String digest(Set<String> facts) {
     return UUID.nameUUIDFromBytes(String.join("\0", facts).getBytes(UTF_8)).toString();
   }
 }

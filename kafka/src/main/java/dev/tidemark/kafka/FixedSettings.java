@@ -30,11 +30,31 @@ public final class FixedSettings {
   public static List<Problem> conflicts(Config config, Pipeline pipeline) {
     Set<String> accepted = pipeline.acceptedConfigs();
     boolean isAccepted = accepted.contains(LayoutDigest.of(config));
-    return Stream.concat(
-            ofShards(config, pipeline).stream(),
-            ofTables(config, pipeline, accepted.isEmpty()).stream())
-        .map(one -> noteIf(isAccepted, one))
-        .toList();
+    boolean copyingIsAccepted = accepted.contains(LayoutDigest.withCopying(config));
+    List<Problem> problems = new ArrayList<>(ofShards(config, pipeline));
+    boolean hasTables = pipeline.exists() && pipeline.catalogLoss().isEmpty();
+    if (hasTables) {
+      problems.addAll(ofTables(config, pipeline, accepted.isEmpty()));
+    }
+    problems.replaceAll(one -> noteIf(isAccepted, one));
+    if (hasTables) {
+      ofCopying(config, pipeline).forEach(one -> problems.add(noteIf(copyingIsAccepted, one)));
+    }
+    return problems;
+  }
+
+  private static Stream<Problem> ofCopying(Config config, Pipeline pipeline) {
+    return pipeline.catalog().tables().values().stream()
+        .filter(table -> !table.isBuried() && config.includes(table.name()))
+        .filter(table -> config.asksOnlyForEvents(table.placement(), table.parents()))
+        .map(TableRecord::placement)
+        .filter(
+            table -> pipeline.progress().lanes(table).stream().anyMatch(LaneProgress::usesItsTopic))
+        .map(table ->
+            new Problem(
+                "%s has copy = false, but has been copied to %s, which would go stale"
+                    .formatted(table.table(), table.topic()),
+                "remove copy = false for it, or start a pipeline with a new name"));
   }
 
   private static Problem noteIf(boolean tolerated, Problem problem) {
@@ -68,9 +88,6 @@ public final class FixedSettings {
   /** Where configs are {@code unrecorded}, too few lanes may be an earlier release's own doing. */
   private static List<Problem> ofTables(Config config, Pipeline pipeline, boolean unrecorded) {
     List<Problem> problems = new ArrayList<>();
-    if (!pipeline.exists() || pipeline.catalogLoss().isPresent()) {
-      return problems;
-    }
     Collection<TableRecord> records = pipeline.catalog().tables().values();
     List<TableRecord> included =
         records.stream()
@@ -79,14 +96,6 @@ public final class FixedSettings {
     List<Placement> tables = included.stream().map(TableRecord::placement).toList();
     for (TableRecord record : included) {
       Placement table = record.placement();
-      if (config.asksOnlyForEvents(table, record.parents())
-          && pipeline.progress().lanes(table).stream().anyMatch(LaneProgress::usesItsTopic)) {
-        problems.add(
-            new Problem(
-                "%s has copy = false, but has been copied to %s, which would go stale"
-                    .formatted(table.table(), table.topic()),
-                "remove copy = false for it, or start a pipeline with a new name"));
-      }
       int partitions = config.table(table.table()).partitions();
       if (Widening.isAskedFor(config, table)) {
         widening(config, record, pipeline)

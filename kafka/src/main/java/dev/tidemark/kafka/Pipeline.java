@@ -222,6 +222,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   public void accept(Config config) {
     if (hasCatalog()) {
       catalog.addConfig(LayoutDigest.of(config));
+      catalog.addConfig(LayoutDigest.withCopying(config));
     }
   }
 

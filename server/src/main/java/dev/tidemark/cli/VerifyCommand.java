@@ -7,8 +7,6 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.mirror.Target;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.status.Units;
 import dev.tidemark.verify.BlobAudit;
 import dev.tidemark.verify.CapShare;
@@ -17,14 +15,13 @@ import dev.tidemark.verify.LeftRowCounts;
 import dev.tidemark.verify.MirrorVerifier;
 import dev.tidemark.verify.SinkAudit;
 import dev.tidemark.verify.TopicHistory;
+import dev.tidemark.verify.VerifiedTables;
 import dev.tidemark.verify.Verifier;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +50,7 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() {
     Config config = configOption.loadRunning();
     List<Finding> findings;
-    List<String> leftRows;
+    List<String> notes = new ArrayList<>();
     Target target =
         targetUrl == null ? null : MirrorTarget.of("--target", targetUrl, config).target();
     BlobAudit blobs = new BlobAudit();
@@ -80,24 +77,19 @@ final class VerifyCommand implements Callable<Integer> {
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
       List<Placement> chosen =
           request.tables().isEmpty() ? List.of() : control.tables(request.tables());
-      Map<TableName, TableRecord> records = pipeline.catalog().tables();
-      Predicate<TableName> hasOnlyEvents =
-          name ->
-              Optional.ofNullable(records.get(name))
-                  .filter(record -> config.asksOnlyForEvents(record.placement(), record.parents()))
-                  .isPresent();
+      VerifiedTables tables = new VerifiedTables(config, pipeline.catalog(), pipeline.progress());
       if (target != null) {
         MirrorVerifier mirror = new MirrorVerifier(access, target, request.timeout(), budgetBytes);
-        return report(
+        findings =
             request.tables().isEmpty()
-                ? mirror.verifyAll(hasOnlyEvents.negate().and(config::includes))
-                : mirror.verify(chosen.stream().map(Placement::table).toList()),
-            List.of());
+                ? mirror.verifyAll(tables::hasRows)
+                : mirror.verify(chosen.stream().map(Placement::table).toList());
+        return report(findings, tables.note().stream().toList());
       }
       Verifier verifier = new Verifier(access, request.timeout(), budgetBytes);
       findings =
           request.tables().isEmpty()
-              ? verifier.verifyAll(config::includes, hasOnlyEvents)
+              ? verifier.verifyAll(config::includes, tables::leavesOut)
               : verifier.verify(chosen);
       findings = blobs.amend(findings, pipeline.blobs()::missing);
       TopicHistory history = new TopicHistory();
@@ -115,16 +107,17 @@ final class VerifyCommand implements Callable<Integer> {
                       budgetBytes,
                       config.node().spillDirectory()))
               .amend(findings);
-      leftRows =
+      notes.addAll(
           counts.sentences(
               Stream.concat(history.lastReports(), lanes.get()),
-              ended -> chosen.isEmpty() || chosen.stream().anyMatch(one -> areKin(one, ended)));
+              ended -> chosen.isEmpty() || chosen.stream().anyMatch(one -> areKin(one, ended))));
+      tables.note().ifPresent(notes::add);
     }
-    return report(findings, leftRows);
+    return report(findings, notes);
   }
 
   /** Returns the exit code. */
-  private int report(List<Finding> findings, List<String> leftRows) {
+  private int report(List<Finding> findings, List<String> notes) {
     long exact = 0;
     long rows = 0;
     for (Finding finding : findings) {
@@ -144,7 +137,7 @@ final class VerifyCommand implements Callable<Integer> {
             terminal.say(table.table() + " is not verified: " + table.reason());
       }
     }
-    leftRows.forEach(terminal::say);
+    notes.forEach(terminal::say);
     String share = exact == findings.size() ? "" : Units.count(exact) + " of ";
     terminal.say(
         "Exact: "

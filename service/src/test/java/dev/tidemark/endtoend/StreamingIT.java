@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
+import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Recovery;
@@ -69,7 +70,7 @@ class StreamingIT {
       rig.awaitWrites(200);
       assertThat(rig.assertExact().records()).isZero();
       assertThat(rig.run("status").out()).contains("2 streaming");
-      rig.run("verify").succeeded();
+      assertThat(rig.run("verify").succeeded().out()).contains("Not compared: 2 tables");
       assertThat(rig.run("resnapshot", "pile").err()).contains("it is never read");
       assertThat(rig.run("resnapshot", "--all").succeeded().out()).contains("0 tables");
       assertThat(rig.run("verify", "pile").out()).contains("it has copy = false");
@@ -87,6 +88,22 @@ class StreamingIT {
       rig.set("output.copy", false);
       assertThat(rig.run("check").out())
           .contains("public.pile has copy = false, but has been copied");
+      // Nodes have run with this config, so it is accepted, and the tables stay in their topics.
+      assertThat(rig.run("verify").succeeded().out()).contains("Exact: 2 tables");
+    }
+  }
+
+  @Test
+  void aConfigThatStopsTheCopyOfACopiedTableIsRefused() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).tables(PILE).set("output.events", true).build()) {
+      rig.startNodes();
+      awaitLive(rig);
+
+      rig.set("output.copy", false);
+
+      CommandResult checked = rig.run("check");
+      assertThat(checked.out()).contains("public.pile has copy = false, but has been copied");
+      assertThat(checked.code()).isEqualTo(1);
     }
   }
 
