@@ -192,6 +192,17 @@ public final class SchemaJson {
     return JsonMapper.shared().readTree(value.toArray()).path("relation").asLong(0);
   }
 
+  /** The id of each column, in order; zero if the release that wrote it gave none. */
+  public static List<Integer> columnIds(Slice value) {
+    JsonNode columns = JsonMapper.shared().readTree(value.toArray()).path("columns");
+    return columns.valueStream().map(column -> column.path("id").asInt(0)).toList();
+  }
+
+  /** The position in the source's log at which it was written. */
+  public static long pos(Slice value) {
+    return JsonMapper.shared().readTree(value.toArray()).path("pos").asLong(0);
+  }
+
   /** The names in its early records, if those have a shape of their own. */
   public static List<String> earlyColumns(Slice value) {
     JsonNode columns = JsonMapper.shared().readTree(value.toArray()).path("early").path("columns");

@@ -69,6 +69,11 @@ final class CutReview {
     return hasAny;
   }
 
+  /** For a table whose present rows lie among its own records that must go. */
+  void requireFreshCopy(TableName table) {
+    toCopy.add(table.toString());
+  }
+
   /** The topics in which this name's ended lanes have left rows that Kafka still has. */
   List<String> topicsWithLeftRows(String table) {
     return endings.keySet().stream()

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,20 @@ import org.jspecify.annotations.Nullable;
 final class EmittedColumns {
   /** The columns that a lane's records have from a place on, and those of its early ones. */
   private record Told(
-      SchemaJson.Place from, long relation, List<String> columns, List<String> early) {}
+      SchemaJson.Place from,
+      long pos,
+      boolean alters,
+      long relation,
+      List<Integer> ids,
+      List<String> columns,
+      List<String> early) {
+    /** Early releases recorded no ids, and only names can be compared there. */
+    boolean hasAllOf(Told other) {
+      return ids.contains(0) || other.ids.contains(0)
+          ? columns.containsAll(other.columns)
+          : relation == other.relation && ids.containsAll(other.ids);
+    }
+  }
 
   private final Pipeline pipeline;
   private final Purge purge;
@@ -41,19 +55,39 @@ final class EmittedColumns {
 
   /** Whether its topic has a record left from when the table had one of these columns. */
   boolean holdsAny(Placement table, Set<String> columns) {
-    if (!everHad(table.table(), columns)) {
-      return false;
+    return everHad(table.table(), columns)
+        && holdsAny(table, one -> !Collections.disjoint(one.columns, columns));
+  }
+
+  /** As above, for columns of this relation under any names that they have had. */
+  boolean holdsAny(Placement table, long relation, Set<Integer> ids) {
+    return !ids.isEmpty()
+        && holdsAny(table, one -> one.relation == relation && !Collections.disjoint(one.ids, ids));
+  }
+
+  /**
+   * Whether the lane's present copy has records from before {@code pos} with a column that it has
+   * lost since. A migration sends no row again, so those hold values that the lane no longer shows.
+   */
+  boolean hasLostAColumn(LaneProgress lane, long pos) {
+    List<Told> shapes = of(lane.placement(), lane.lane());
+    for (int index = 1; index < shapes.size(); index++) {
+      Told former = shapes.get(index - 1);
+      Told next = shapes.get(index);
+      // A copy may begin with a truncate, which is of the former shape and holds no value.
+      boolean hasRows = next.from.seq() > lane.firstSeq() + (next.alters ? 0 : 1);
+      if (hasRows && former.pos < pos && !shapes.getLast().hasAllOf(former)) {
+        return true;
+      }
     }
+    return false;
+  }
+
+  private boolean holdsAny(Placement table, Predicate<Told> isExposed) {
     for (int lane = 0; lane < table.lanes(); lane++) {
       long cleanFrom = 0;
-      for (Told one : of(table.table())) {
-        if (one.from.topic().equals(table.topic())
-            && one.from.partition() == table.partition(lane)) {
-          cleanFrom =
-              Collections.disjoint(one.columns, columns)
-                  ? Math.min(cleanFrom, one.from.seq())
-                  : Long.MAX_VALUE;
-        }
+      for (Told one : of(table, lane)) {
+        cleanFrom = isExposed.test(one) ? Long.MAX_VALUE : Math.min(cleanFrom, one.from.seq());
       }
       if (cleanFrom > 0 && purge.hasRecordsBefore(table, lane, cleanFrom)) {
         return true;
@@ -64,14 +98,17 @@ final class EmittedColumns {
 
   /** The seq from which a lane has been described only as of its present table, if it has. */
   OptionalLong presentTableSince(LaneProgress lane) {
-    Placement table = lane.placement();
-    return of(table.table()).reversed().stream()
-        .filter(one ->
-            one.from.topic().equals(table.topic())
-                && one.from.partition() == table.partition(lane.lane()))
+    return of(lane.placement(), lane.lane()).reversed().stream()
         .takeWhile(one -> one.relation == lane.relation() && one.relation != 0)
         .mapToLong(one -> one.from.seq())
         .min();
+  }
+
+  private List<Told> of(Placement table, int lane) {
+    return of(table.table()).stream()
+        .filter(one ->
+            one.from.topic().equals(table.topic()) && one.from.partition() == table.partition(lane))
+        .toList();
   }
 
   private List<Told> of(TableName table) {
@@ -91,7 +128,10 @@ final class EmittedColumns {
                   .add(
                       new Told(
                           SchemaJson.place(value),
+                          SchemaJson.pos(value),
+                          SchemaJson.alteration(value).isPresent(),
                           SchemaJson.relation(value),
+                          SchemaJson.columnIds(value),
                           names,
                           SchemaJson.earlyColumns(value)));
             }));

@@ -294,8 +294,8 @@ public final class PurgePlan {
   }
 
   /**
-   * Zero if no purge is owed. An upgrade by 0.6.0 recorded none for a withheld column that had been
-   * dropped, so the records must tell.
+   * Zero if no purge is owed. Earlier releases could fail to record one, or count it as done too
+   * soon, so the records must tell too.
    */
   private long purgeBelow(GateHistory history, @Nullable Placement living) {
     Gate gate = history.latest();
@@ -312,7 +312,13 @@ public final class PurgePlan {
             .map(Gate.Cell::name)
             .collect(Collectors.toCollection(HashSet::new));
     gate.present().forEach(cell -> dropped.remove(cell.name()));
+    Set<Integer> withheld =
+        gate.cells().stream()
+            .filter(cell -> cell.withheld() && cell.id() != 0)
+            .map(Gate.Cell::id)
+            .collect(Collectors.toSet());
     return emitted.holdsAny(living, dropped)
+            || emitted.holdsAny(living, history.relation(), withheld)
         ? living.shards().stream().mapToLong(pipeline.progress()::pos).min().orElseThrow()
         : 0;
   }
@@ -454,7 +460,10 @@ public final class PurgePlan {
       includeEarly(table, below);
       purgedNames.add(table.table().toString());
       for (LaneProgress lane : lanes) {
-        if (review.includeBefore(table, lane.lane(), firstCleanSeq(lane, below, gate))) {
+        if (emitted.hasLostAColumn(lane, below)) {
+          review.requireFreshCopy(table.table());
+          exposed.add(table.table());
+        } else if (review.includeBefore(table, lane.lane(), firstCleanSeq(lane, below, gate))) {
           exposed.add(table.table());
         }
       }
@@ -475,7 +484,7 @@ public final class PurgePlan {
     return Math.min(lane.firstSeq(), first.orElse(Long.MAX_VALUE));
   }
 
-  /** A lane that has passed the edit goes on only in the gate's shape, from its first seq on. */
+  /** A lane that has passed the edit goes on only in the gate's shape. */
   private boolean isCopiedAfter(List<LaneProgress> lanes, long pos) {
     Placement table = lanes.getFirst().placement();
     if (table.shards().stream().anyMatch(shard -> pipeline.progress().pos(shard) < pos)) {

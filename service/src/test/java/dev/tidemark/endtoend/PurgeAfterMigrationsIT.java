@@ -83,6 +83,39 @@ class PurgeAfterMigrationsIT {
     }
   }
 
+  /** Neither migration sends a row again, so the values are in records of the present copy. */
+  @Test
+  void theValuesAreFoundInTheFormerShapesOfAnAlteredTable() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      List.of("cards", "plain").forEach(secrets::createCards);
+      secrets.sql("ALTER TABLE plain ADD memo text", "UPDATE plain SET memo = 'visible'");
+      secrets.exclude(Map.of("cards", List.of("pan")));
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.exclude(Map.of("cards", List.of("pan"), "plain", List.of("pan")));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+      secrets.sql(
+          "ALTER TABLE plain DROP memo",
+          "ALTER TABLE cards ADD next text",
+          "UPDATE cards SET next = pan");
+      secrets.awaitLive();
+      secrets.sql("ALTER TABLE cards DROP pan; ALTER TABLE cards RENAME next TO pan");
+      secrets.awaitLive();
+
+      CommandResult refused = rig.run("purge", "--yes");
+
+      assertThat(refused.code()).isOne();
+      assertThat(refused.err().strip()).endsWith("resnapshot --fresh public.cards");
+      rig.run("resnapshot", "--fresh", "cards").succeeded();
+      secrets.awaitLive();
+      rig.run("purge", "--yes").succeeded();
+      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
+      assertThat(rig.run("purge").out()).contains("No record holds");
+    }
+  }
+
   @Test
   void theValuesAreFoundIfAnotherColumnTookTheirNameInTheSameStop() {
     try (Secrets secrets = new Secrets(1)) {
