@@ -20,4 +20,4 @@ On a lone broker `_runs` is now flushed like the other topics. A power loss was 
 
 **Cost.** A scan holds its snapshot for one more commit before it reads, and starts over if the merger lags by more than its patience, which doubles. That [did not work at first](repairs-stood-still-after-a-broker-crash.md). Scans on a lone broker wait for the disk. Neither was timed.
 
-**Tests.** `CopyingTest.anOwnerThatWakesAfterItsSuccessorsScanDeletesNoRun`, `aParkedTableKeepsItsRunsWhileAnotherIsScanned` and `aScanStoresNothingUntilItsWindowIsCommitted`.
+**Tests.** `CopyingTest.anOwnerThatWakesAfterItsSuccessorsScanDeletesNoRun`, `aTableThatThePlannerIsNotShownKeepsItsRunsWhileAnotherIsScanned` and `aScanStoresNothingUntilItsWindowIsCommitted`.

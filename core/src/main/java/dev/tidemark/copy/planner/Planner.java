@@ -61,6 +61,7 @@ public final class Planner implements Planning {
   private OptionalLong startedMillis = OptionalLong.empty();
   private InFlightLimit pace;
   private SenderLoad sender = SenderLoad.NONE;
+  private Set<String> parked = Set.of();
   private long passMillis;
   private long restEndMillis = Long.MIN_VALUE;
   private long nextShareMillis = Long.MIN_VALUE;
@@ -90,8 +91,9 @@ public final class Planner implements Planning {
   }
 
   @Override
-  public void observe(SenderLoad load) {
+  public void observe(SenderLoad load, Set<String> parkedTables) {
     sender = load;
+    parked = parkedTables;
   }
 
   @Override
@@ -149,10 +151,10 @@ public final class Planner implements Planning {
       TablePlan table = gone.get(name);
       if (table != null && table.isOf(view)) {
         gone.remove(name);
-        table.see(view);
       } else {
         table = new TablePlan(view, dispatcher, progress, chunkBytes, pace, sweeper, undone);
       }
+      table.see(view, !parked.isEmpty() && parked.contains(name.toString()));
       tables.put(name, table);
     }
     for (TablePlan table : gone.values()) {
@@ -206,7 +208,7 @@ public final class Planner implements Planning {
    */
   private void issue(Optional<TablePlan> scanner) {
     List<TablePlan> others = new ArrayList<>(tables.values());
-    others.removeIf(table -> !table.table().readable());
+    others.removeIf(table -> !table.readable());
     others.sort(Comparator.comparingLong(Planner::size).reversed());
     int ofLargest = 0;
     if (!others.isEmpty() && !others.getFirst().small()) {

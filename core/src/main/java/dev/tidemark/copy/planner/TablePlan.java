@@ -11,6 +11,7 @@ import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +56,7 @@ final class TablePlan {
   private final Map<Long, Long> orphanedMillis = new HashMap<>();
   private final SettledRepair settled = new SettledRepair();
   private CopyView table;
+  private boolean readable;
   private long mergedPos;
   private int unmerged;
   private int unstored;
@@ -100,8 +102,27 @@ final class TablePlan {
     return table;
   }
 
-  void see(CopyView latest) {
+  /** {@code isParked} says whether this shard has parked records of it. */
+  void see(CopyView latest, boolean isParked) {
     table = latest;
+    readable = table.readable() && !isParked && !hasFailedElsewhere();
+  }
+
+  /**
+   * If not, it gives up its tasks, its windows and its turn to scan. The copy of a parked table
+   * would only fill the topic of parked records, and a repair would miss those.
+   */
+  boolean readable() {
+    return readable;
+  }
+
+  /** A parked lane reports itself as failed too. A retraction needs no other lane. */
+  private boolean hasFailedElsewhere() {
+    Placement placement = table.capture().placement();
+    return placement.lanes() > 1
+        && !table.retracting()
+        && progress.lanes(placement).stream()
+            .anyMatch(lane -> lane.lane() != table.lane() && lane.state() == TableState.FAILED);
   }
 
   void hear(String node, TaskStatus status) {
@@ -134,7 +155,7 @@ final class TablePlan {
     Set<Long> windows = table.windows().keySet();
     issuedTasks.review(mergedPos, windows, unwatchedMillis);
     scans.review(pos, windows);
-    if (!table.readable()) {
+    if (!readable) {
       issuedTasks.dropIf(issued -> !issued.is(Kind.GIVE_UP));
     }
     issuedTasks.dropIf(issued -> issued.raced() && overtaken(issued));
@@ -197,7 +218,7 @@ final class TablePlan {
         table.repair()
             || !table.capture().hasRanges()
             || table.regions().map(List::isEmpty).orElse(false);
-    return table.readable()
+    return readable
         && !table.retracting()
         && !table.uncovered().isEmpty()
         && ((unordered
@@ -234,7 +255,7 @@ final class TablePlan {
    * @param limit how many the table may have, counting those that wait for its slowest lane
    */
   int issue(Urgency urgency, int room, int limit, boolean mayScan) {
-    if (!table.readable() || dispatcher.nowMillis() < readyMillis) {
+    if (!readable || dispatcher.nowMillis() < readyMillis) {
       return 0;
     }
     int allowed = issuedTasks.backingOff() ? 0 : Math.min(room, limit - chunksInFlight());

@@ -15,8 +15,12 @@ public interface Planning {
    */
   void plan(List<CopyView> copies, long pos, long storedPos, long nowMillis);
 
-  /** Called on the shard's thread before each {@link #plan}. */
-  default void observe(SenderLoad load) {}
+  /**
+   * Called on the shard's thread before each {@link #plan}.
+   *
+   * @param parked the names of the tables that have parked records in this shard
+   */
+  default void observe(SenderLoad load, Set<String> parked) {}
 
   /**
    * Called on the shard's thread as it begins a commit. The result is run, on any thread, only if

@@ -4,14 +4,11 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.Halts;
-import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.TableEvent;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -235,13 +232,8 @@ public final class ShardRunner implements AutoCloseable {
     boolean afterChunk = merger.isEventful() && merger.emitted() != plannedEmitted;
     if (replayer.isAtRest() && (afterChunk || nowMillis >= plannedMillis + PLAN_MILLIS)) {
       long pos = pos();
-      // Their copies would only fill the topic of parked records, and a repair would miss those.
-      Set<String> parked = log.parkedTables();
-      List<CopyView> copies = new ArrayList<>(merger.copies());
-      copies.removeIf(
-          copy -> !parked.isEmpty() && parked.contains(copy.capture().name().toString()));
-      planning.observe(log.senderLoad());
-      planning.plan(copies, pos, Math.min(pos, log.storedPos()), nowMillis);
+      planning.observe(log.senderLoad(), log.parkedTables());
+      planning.plan(List.copyOf(merger.copies()), pos, Math.min(pos, log.storedPos()), nowMillis);
       plannedMillis = nowMillis;
       plannedEmitted = merger.emitted();
     }

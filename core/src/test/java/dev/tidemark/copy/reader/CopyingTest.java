@@ -12,6 +12,7 @@ import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
@@ -328,10 +329,10 @@ class CopyingTest {
   }
 
   @Test
-  void aParkedTableKeepsItsRunsWhileAnotherIsScanned() {
+  void aTableThatThePlannerIsNotShownKeepsItsRunsWhileAnotherIsScanned() {
     Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
     crew.runUntil(() -> !crew.copy.scans().isEmpty());
-    crew.parked = crew.copy;
+    crew.hidden = crew.copy;
     TableName name = new TableName("public", "other");
     crew.neighbour =
         new FakeCopy(
@@ -340,10 +341,41 @@ class CopyingTest {
     crew.runUntil(crew.neighbour::complete);
     crew.runFor(10_000);
 
-    crew.parked = null;
+    crew.hidden = null;
     finish(crew);
     assertThat(crew.table.rowsRead).isEqualTo(2 * ROWS);
     assertThat(crew.blocks).isEmpty();
+  }
+
+  @Test
+  void aParkedTableGivesUpItsWindowsAndRunsUntilItsTopicIsMended() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    crew.runUntil(() -> !crew.copy.scans().isEmpty());
+    crew.parked = Set.of(crew.copy.capture().name().toString());
+
+    crew.runFor(20_000);
+
+    assertThat(crew.copy.complete()).isFalse();
+    assertThat(crew.copy.windows()).isEmpty();
+    assertThat(crew.blocks).isEmpty();
+    crew.parked = Set.of();
+    finish(crew);
+  }
+
+  @Test
+  void aTableWithAFailedLaneInAnotherShardLeavesTheScanToOthers() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    crew.copy.repair = true;
+    TableName name = new TableName("public", "wide");
+    Shape shape = new Shape(name, 2, 1, FakeTable.SHAPE.columns(), List.of(), List.of());
+    crew.neighbour =
+        new FakeCopy(NO_INDEX, shape, new Placement(name, "wide", false, List.of(0, 1)));
+    crew.neighbour.repair = true;
+    crew.neighbour.estimatedBytes = BYTES - 1;
+
+    finish(crew);
+
+    assertThat(crew.neighbour.marks).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.copy.task.Message;
 import dev.tidemark.merge.merger.CopyView;
+import dev.tidemark.merge.shard.SenderLoad;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
 import dev.tidemark.model.mark.Token;
@@ -63,8 +64,11 @@ final class Crew implements RunStore {
   /** The planner is told that its merger has come no further. */
   long mergedUpTo = Long.MAX_VALUE;
 
-  /** If set, the planner is not shown this copy, as its records are parked. */
-  FakeCopy parked;
+  /** If set, the planner is not shown this copy, as while another lane of its name has the turn. */
+  FakeCopy hidden;
+
+  /** The names of the tables that have parked records in the planner's shard. */
+  Set<String> parked = Set.of();
 
   /** If above zero, about one in this many snapshots fails. */
   int failEvery;
@@ -121,8 +125,9 @@ final class Crew implements RunStore {
               .filter(one -> one != null && !one.complete())
               .map(CopyView.class::cast)
               .toList();
+      planner.observe(SenderLoad.NONE, parked);
       planner.plan(
-          copies.stream().filter(one -> !one.equals(parked)).toList(),
+          copies.stream().filter(one -> !one.equals(hidden)).toList(),
           Math.min(copy.pos, mergedUpTo),
           copy.pos(0),
           nowMillis);

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Stands in for a merger on a table that has no changes to merge: it takes marks at once. */
 final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputReader {
@@ -78,8 +79,13 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
   }
 
   FakeCopy(List<Integer> chunkColumns, Shape shape, int version) {
-    Placement placement =
-        new Placement(shape.name(), "topic", false, List.of(0)).withVersion(version, 0);
+    this(
+        chunkColumns,
+        shape,
+        new Placement(shape.name(), "topic", false, List.of(0)).withVersion(version, 0));
+  }
+
+  FakeCopy(List<Integer> chunkColumns, Shape shape, Placement placement) {
     capture =
         new Capture(
             shape,
@@ -154,41 +160,50 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
     return seq - 1;
   }
 
+  /** Any lane after the first has parked records. */
   @Override
   public List<LaneProgress> lanes(Placement placement) {
+    return IntStream.range(0, placement.lanes())
+        .mapToObj(lane ->
+            lane == 0
+                ? repairing(placement, lane)
+                : repairing(placement, lane).parkedSince(null, 0, 1, "refused"))
+        .toList();
+  }
+
+  private LaneProgress repairing(Placement placement, int lane) {
     Digest digest =
         earlier.stream().reduce(Digest.EMPTY, (sum, row) -> sum.plus(row, 1), Digest::plus);
     LaneProgress.Frozen frozen = new LaneProgress.Frozen(earlier.size(), digest, earlySeq > 0);
-    return List.of(
-        Fixtures.because(
-            Fixtures.lane(
-                placement,
-                0,
-                TableState.REPAIRING,
-                1,
-                1,
-                capture.settings(),
-                GENERATION,
-                earlier.size(),
-                earlySeq,
-                1,
-                digest,
-                frozen,
-                0,
-                0,
-                0,
-                false,
-                false,
-                null,
-                false,
-                null,
-                null,
-                "",
-                0,
-                0,
-                0,
-                0),
-            cause));
+    return Fixtures.because(
+        Fixtures.lane(
+            placement,
+            lane,
+            TableState.REPAIRING,
+            1,
+            1,
+            capture.settings(),
+            GENERATION,
+            earlier.size(),
+            earlySeq,
+            1,
+            digest,
+            frozen,
+            0,
+            0,
+            0,
+            false,
+            false,
+            null,
+            false,
+            null,
+            null,
+            "",
+            0,
+            0,
+            0,
+            0),
+        cause);
   }
 
   @Override

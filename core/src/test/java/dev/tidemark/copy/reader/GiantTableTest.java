@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -52,11 +53,11 @@ class GiantTableTest implements Mailbox {
   @Test
   void noReadBeginsWhileTheSenderIsFilling() {
     Planner planner = planner(1_000);
-    planner.observe(new SenderLoad(0, true));
+    planner.observe(new SenderLoad(0, true), Set.of());
     planner.plan(List.of(copy), copy.pos, copy.pos, 0);
     assertThat(tasks).isEmpty();
 
-    planner.observe(SenderLoad.NONE);
+    planner.observe(SenderLoad.NONE, Set.of());
     planner.plan(List.of(copy), copy.pos, copy.pos, 20);
     assertThat(tasks).isNotEmpty();
   }
