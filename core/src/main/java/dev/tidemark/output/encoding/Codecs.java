@@ -43,7 +43,7 @@ public final class Codecs {
     if (!old.sinkKey().map(SinkKey::columns).equals(next.sinkKey().map(SinkKey::columns))) {
       return true;
     }
-    return old.isCompacted() || next.isCompacted()
+    return (old.isCompacted() || next.isCompacted())
         ? !DebeziumCodec.haveSameKeys(old, next)
         : old.sinkKey().isPresent() && !DebeziumCodec.haveSameKeySchemas(old, next);
   }
