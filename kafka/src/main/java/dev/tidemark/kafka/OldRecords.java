@@ -8,6 +8,7 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -26,7 +27,11 @@ final class OldRecords {
   private final Topics topics;
   private final CommittedReads reads;
 
-  OldRecords(Topics topics, CommittedReads reads) {
+  /** The present one. A record of an earlier epoch lies before any position, whatever its own. */
+  private final int epoch;
+
+  OldRecords(Topics topics, CommittedReads reads, int epoch) {
+    this.epoch = epoch;
     this.topics = topics;
     this.reads = reads;
   }
@@ -38,14 +43,30 @@ final class OldRecords {
 
   /**
    * The seq of the lane's first row after this position that has none of these columns. Only
-   * deletes of earlier rows can come between. A seq below {@code seqBase} is of an earlier epoch.
+   * deletes of earlier rows can come between.
    */
-  OptionalLong firstRowAfter(
-      Placement table, int lane, long pos, long seqBase, Set<String> columns) {
+  OptionalLong firstRowAfter(Placement table, int lane, long pos, Set<String> columns) {
+    return firstRow(table, lane, record -> isUpTo(record, pos), columns);
+  }
+
+  /** The seq of the lane's first row in the present epoch, from this seq on. */
+  OptionalLong firstRowFrom(Placement table, int lane, long seq) {
+    return firstRow(
+        table,
+        lane,
+        record -> isOfEarlierEpoch(record) || number(record, Headers.SEQ) < seq,
+        Set.of());
+  }
+
+  private OptionalLong firstRow(
+      Placement table,
+      int lane,
+      Predicate<ConsumerRecord<byte[], byte[]>> early,
+      Set<String> columns) {
     if (!topics.exists(table.topic())) {
       return OptionalLong.empty();
     }
-    long from = offsetAfter(table, lane, record -> isUpTo(record, pos, seqBase));
+    long from = offsetAfter(table, lane, early);
     return reads
         .first(
             new TopicPartition(table.topic(), table.partition(lane)),
@@ -81,15 +102,15 @@ final class OldRecords {
 
   /**
    * The offset in the shard's {@code early} after the last record that is no later than the
-   * position given for its table. A seq below {@code seqBase} is of an earlier epoch.
+   * position given for its table.
    */
-  long earlyCut(int shard, Map<String, Long> upToPos, long seqBase) {
+  long earlyCut(int shard, Map<String, Long> upToPos) {
     AtomicLong cut = new AtomicLong();
     reads.all(
         topics.names().partition(Topic.EARLY, shard),
         record -> {
           Long limit = upToPos.get(Headers.text(record, Headers.TABLE));
-          if (limit != null && isUpTo(record, limit, seqBase)) {
+          if (limit != null && isUpTo(record, limit)) {
             cut.set(record.offset() + 1);
           }
         });
@@ -112,8 +133,8 @@ final class OldRecords {
   }
 
   /** The offset after the table's last event up to this position, or zero if there is none. */
-  long eventsCut(Placement events, long pos, long seqBase) {
-    return offsetAfter(events, 0, record -> isUpTo(record, pos, seqBase));
+  long eventsCut(Placement events, long pos) {
+    return offsetAfter(events, 0, record -> isUpTo(record, pos));
   }
 
   /** The offset after the table's last event with one of these columns, or zero. */
@@ -133,21 +154,25 @@ final class OldRecords {
 
   /** By table, what it has below {@code cut}. */
   Map<String, Purge.Taken> below(TopicPartition partition, long cut) {
-    Map<String, Purge.Taken> tables = new HashMap<>();
+    Map<String, ConsumerRecord<byte[], byte[]>> last = new HashMap<>();
+    Set<String> keyless = new HashSet<>();
     var _ =
         reads.first(
             partition,
             0,
             record -> {
               if (record.offset() < cut && !isStray(record)) {
-                long seq = number(record, Headers.SEQ);
-                tables.merge(
-                    Headers.text(record, Headers.TABLE),
-                    new Purge.Taken(seq, record.key() == null),
-                    (first, later) -> new Purge.Taken(seq, first.hasNoKey() || later.hasNoKey()));
+                String table = Headers.text(record, Headers.TABLE);
+                last.put(table, record);
+                if (record.key() == null) {
+                  keyless.add(table);
+                }
               }
               return record.offset() >= cut;
             });
+    Map<String, Purge.Taken> tables = new HashMap<>();
+    last.forEach((table, record) ->
+        tables.put(table, new Purge.Taken(lastSeq(record), keyless.contains(table))));
     return tables;
   }
 
@@ -156,8 +181,13 @@ final class OldRecords {
     return Headers.text(record, Headers.TABLE).equals(table.table().toString()) && !isStray(record);
   }
 
-  private static boolean isUpTo(ConsumerRecord<byte[], byte[]> record, long pos, long seqBase) {
-    return number(record, Headers.POS) <= pos || number(record, Headers.SEQ) < seqBase;
+  private boolean isUpTo(ConsumerRecord<byte[], byte[]> record, long pos) {
+    return number(record, Headers.POS) <= pos || isOfEarlierEpoch(record);
+  }
+
+  private boolean isOfEarlierEpoch(ConsumerRecord<byte[], byte[]> record) {
+    boolean isOfTheFirst = Headers.text(record, Headers.EPOCH).isEmpty();
+    return (isOfTheFirst ? 1 : number(record, Headers.EPOCH)) < epoch;
   }
 
   private static boolean addsARow(byte @Nullable [] value) {
@@ -176,8 +206,15 @@ final class OldRecords {
 
   /** A truncate just before the present copy stays, for the consumers that have old rows. */
   private static boolean isOld(ConsumerRecord<byte[], byte[]> record, long firstSeq) {
-    long seq = number(record, Headers.SEQ);
+    long seq = lastSeq(record);
     return seq < firstSeq - 1 || (seq < firstSeq && !isTruncate(record.value()));
+  }
+
+  /** The header has that of its first row, and an arrow record can have many. */
+  private static long lastSeq(ConsumerRecord<byte[], byte[]> record) {
+    return rows(record.value()).stream()
+        .mapToLong(row -> row.path("seq").asLong(0))
+        .reduce(number(record, Headers.SEQ), Math::max);
   }
 
   private static boolean isTruncate(byte @Nullable [] value) {

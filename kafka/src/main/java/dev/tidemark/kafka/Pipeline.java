@@ -403,7 +403,8 @@ public final class Pipeline implements Remains, AutoCloseable {
   }
 
   public Purge purge() {
-    return new Purge(clients, topics, tables, new OldRecords(topics, reads), blobs);
+    int epoch = binding().map(Catalog.Binding::epoch).orElse(0);
+    return new Purge(clients, topics, tables, new OldRecords(topics, reads, epoch), blobs);
   }
 
   /** A fresh copy of what any client needs to connect. */

@@ -64,8 +64,8 @@ public final class Purge {
   }
 
   /** Adds a table's events up to this position. Earlier epochs go whole. False if it has none. */
-  public boolean includeEvents(Placement events, long pos, long seqBase) {
-    return include(events, 0, old.eventsCut(events, pos, seqBase));
+  public boolean includeEvents(Placement events, long pos) {
+    return include(events, 0, old.eventsCut(events, pos));
   }
 
   /** Adds a table's events up to the last that has one of these columns. False if none has. */
@@ -101,9 +101,13 @@ public final class Purge {
   }
 
   /** The seq of the lane's first row without these columns, which were excluded at {@code pos}. */
-  public OptionalLong firstRowAfter(
-      Placement table, int lane, long pos, long seqBase, Set<String> columns) {
-    return old.firstRowAfter(table, lane, pos, seqBase, columns);
+  public OptionalLong firstRowAfter(Placement table, int lane, long pos, Set<String> columns) {
+    return old.firstRowAfter(table, lane, pos, columns);
+  }
+
+  /** The seq of the lane's first row in the present epoch, from this seq on. */
+  public OptionalLong firstRowFrom(Placement table, int lane, long seq) {
+    return old.firstRowFrom(table, lane, seq);
   }
 
   /** By table, the position of its last record in early that has one of these columns. */
@@ -112,8 +116,8 @@ public final class Purge {
   }
 
   /** Adds each of these tables' records in early, up to a position. Earlier epochs go whole. */
-  public void includeEarly(int shard, Map<String, Long> upToPos, long seqBase) {
-    long cut = old.earlyCut(shard, upToPos, seqBase);
+  public void includeEarly(int shard, Map<String, Long> upToPos) {
+    long cut = old.earlyCut(shard, upToPos);
     if (cut > 0) {
       cuts.put(topics.names().partition(Topic.EARLY, shard), cut);
     }

@@ -31,7 +31,7 @@ final class EmittedColumns {
       List<String> early) {
     /** Early releases recorded no ids, and only names can be compared there. */
     boolean hasAllOf(Told other) {
-      return ids.contains(0) || other.ids.contains(0)
+      return (ids.contains(0) || other.ids.contains(0))
           ? columns.containsAll(other.columns)
           : relation == other.relation && ids.containsAll(other.ids);
     }

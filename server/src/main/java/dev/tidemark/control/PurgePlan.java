@@ -53,7 +53,6 @@ public final class PurgePlan {
   private final Map<TableName, Placement> living;
   private final Collection<String> kept;
   private final Collection<String> discarded;
-  private final long seqBase;
 
   private final List<Placement> retirees = new ArrayList<>();
   private final Map<Placement, Boolean> withRecords = new HashMap<>();
@@ -90,7 +89,6 @@ public final class PurgePlan {
             purge,
             catalog.endings().stream().flatMap(last -> last.lanes().stream()).toList(),
             pipeline.progress().allLanes(pipeline.shards()).toList());
-    seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
     ColumnLists lists = config.gates().lists();
     List<Route> routes = catalog.history();
     List<GateHistory> histories = catalog.gates();
@@ -159,8 +157,7 @@ public final class PurgePlan {
       usedTopics.add(events.topic());
       // An earlier table of the name had a gate of its own, so its records must tell.
       boolean hasOwn =
-          below.containsKey(name)
-              && purge.includeEvents(events, requireNonNull(below.get(name)), seqBase);
+          below.containsKey(name) && purge.includeEvents(events, requireNonNull(below.get(name)));
       if (hasOwn
           || (reused.contains(name) && purge.includeEventsWith(events, lists.of(name, parents)))) {
         exposed.add(name);
@@ -172,7 +169,7 @@ public final class PurgePlan {
             && names.values().stream().filter(own -> own.contains(name)).count() == 1);
     gates.forEach((relation, gate) ->
         names.getOrDefault(relation, Set.of()).forEach(name -> renamedAside(gate, name, lists)));
-    early.forEach((shard, tables) -> purge.includeEarly(shard, tables, seqBase));
+    early.forEach((shard, tables) -> purge.includeEarly(shard, tables));
   }
 
   /** For {@code check}. Until consumers have read those records, they are right to stay. */
@@ -341,7 +338,7 @@ public final class PurgePlan {
       return;
     }
     if (discarded.contains(events.topic())) {
-      var _ = purge.includeEvents(events, Long.MAX_VALUE, seqBase);
+      var _ = purge.includeEvents(events, Long.MAX_VALUE);
     } else {
       endedTopics.add(events.topic());
       if (!owed.isEmpty()) {
@@ -368,7 +365,7 @@ public final class PurgePlan {
     if (!found.isEmpty()) {
       Map<String, Long> tables = early.computeIfAbsent(shard, _ -> new HashMap<>());
       found.forEach((table, pos) -> tables.merge(table, pos, Math::max));
-      purge.includeEarly(shard, tables, seqBase);
+      purge.includeEarly(shard, tables);
     }
   }
 
@@ -409,10 +406,7 @@ public final class PurgePlan {
     for (LaneProgress lane : present) {
       OptionalLong since = table.shared() ? emitted.presentTableSince(lane) : OptionalLong.empty();
       OptionalLong first =
-          since.isEmpty()
-              ? since
-              : purge.firstRowAfter(
-                  table, lane.lane(), 0, Math.max(seqBase, since.getAsLong()), Set.of());
+          since.isEmpty() ? since : purge.firstRowFrom(table, lane.lane(), since.getAsLong());
       var _ =
           review.includeBefore(
               table, lane.lane(), Math.min(lane.firstSeq(), first.orElse(Long.MAX_VALUE)));
@@ -479,8 +473,7 @@ public final class PurgePlan {
       return lane.firstSeq();
     }
     OptionalLong first =
-        purge.firstRowAfter(
-            lane.placement(), lane.lane(), below, seqBase, Set.copyOf(gate.denied()));
+        purge.firstRowAfter(lane.placement(), lane.lane(), below, Set.copyOf(gate.denied()));
     return Math.min(lane.firstSeq(), first.orElse(Long.MAX_VALUE));
   }
 
