@@ -6,8 +6,8 @@
 
 **Cause.** `purge` judged a record by its `seq` header, which is that of its first row. An `arrow` record can hold the truncate, which lies below `first_seq`, and the rows that follow it.
 
-**Fix.** `OldRecords` judges a record by its last row, both where it cuts and where it reports what a cut would take.
+**Fix.** `OldRecords` judges a record by its header `last_seq`, both where it cuts and where it reports what a cut would take.
 
-**Cost.** One more record is decoded at each step of the search for a cut.
+**Cost.** None.
 
 **Tests.** `PurgeSparesIT.rowsThatShareAnArrowRecordWithATruncateStay` and `aNeighbourWhoseRowsShareAnArrowRecordWithATruncateIsNamed`.

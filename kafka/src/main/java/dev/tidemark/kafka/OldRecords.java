@@ -6,6 +6,7 @@ import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.RecordSink;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -210,11 +211,10 @@ final class OldRecords {
     return seq < firstSeq - 1 || (seq < firstSeq && !isTruncate(record.value()));
   }
 
-  /** The header has that of its first row, and an arrow record can have many. */
+  /** An arrow record can have many rows, and its seq is that of the first. */
   private static long lastSeq(ConsumerRecord<byte[], byte[]> record) {
-    return rows(record.value()).stream()
-        .mapToLong(row -> row.path("seq").asLong(0))
-        .reduce(number(record, Headers.SEQ), Math::max);
+    boolean hasOneRow = Headers.text(record, RecordSink.LAST_SEQ).isEmpty();
+    return number(record, hasOneRow ? Headers.SEQ : RecordSink.LAST_SEQ);
   }
 
   private static boolean isTruncate(byte @Nullable [] value) {
