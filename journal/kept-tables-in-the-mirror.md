@@ -23,7 +23,10 @@ A first version counted a new type as giving up the name, since the alter lists 
 
 ## Tables
 
-A kept table leaves its root when an exact table may be the same one. Within an epoch the identity settles that. Across epochs the name counts, as a dump gives new ids. The id counts only under the same root:
+A kept table leaves its root when an exact partition may be the same one. Within an epoch the identity settles that. Across epochs the name counts, as a dump gives new ids. The id counts only under the same root:
 a restored dump deals out the same low ids again, to any table. A chance match within one root still puts a table outside that could have stayed. That loses no value and is logged, whereas rows that count twice show no sign.
+
+A first version counted every exact table, also one with no root. `HistoryIT` showed that this broke what the manual says of a root's topic, where a partition is kept at its detach and goes on as a table of its own.
+The price is small: if a failover undoes the drop of a detached table, its kept rows stay under the root, once.
 
 A former copy from before a new epoch never stands under a root, as nobody saw its table dropped.

@@ -7,9 +7,9 @@ It lacked a dropped partition for good if a query held the root at that moment. 
 
 **Cause.** Nothing took a kept table from its root, and every former copy was put there. The result of the attempt to put one there was ignored, so a lock timeout passed for columns that do not fit. Keeping a table moved it, with all that depended on it.
 
-**Fix.** [One class decides what stands under a root](../kept-tables-in-the-mirror.md), and each cut checks that no such table is live. A refusal that may pass blocks the family, which is tried again.
+**Fix.** [One class decides what stands under a root](../kept-tables-in-the-mirror.md), and each cut checks that no such table is a live partition. A refusal that may pass blocks the family, which is tried again.
 Rows are copied out of a table whose name stays in use, or which a view reads.
 
-**Cost.** That copy holds up the commit. Each cut reads the names of the kept partitions. A partition that is detached from its root's topic now leaves the root until its drop, like any other.
+**Cost.** That copy holds up the commit. Each cut reads the names of the kept partitions. 
 
 **Test.** `MirrorKeptTablesIT`, and `MirrorUpgradeIT` for a root that release 0.8.0 has doubled.

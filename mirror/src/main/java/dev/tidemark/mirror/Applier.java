@@ -98,7 +98,7 @@ final class Applier {
     if (cut != null) {
       List<Member> members = members(cut);
       boolean mayLackPartitions = members.stream().anyMatch(Applier::isUnknown);
-      LiveTables live = new LiveTables(cut);
+      LivePartitions live = LivePartitions.at(cut);
       Set<String> rootsOfLive = dropped.rootsOfLive(live);
       newTables = 0;
       for (List<Member> group : Groups.of(members)) {
@@ -107,7 +107,13 @@ final class Applier {
             publish(
                 group,
                 mayLackPartitions,
-                () -> new Publication(shop, dropped, live, rootsOfLive, group)));
+                () ->
+                    new Publication(
+                        shop,
+                        dropped,
+                        new KeptPartitions(shop, dropped, live, cut.epoch()),
+                        rootsOfLive,
+                        group)));
       }
       lastCut = cut.pos();
     }
@@ -243,7 +249,8 @@ final class Applier {
             .map(member -> String.valueOf(member.root()))
             .collect(Collectors.toSet());
     for (Member member : group) {
-      boolean exact = member.isExact() || roots.contains(member.table().name);
+      boolean exact =
+          member.isExact() || roots.contains(member.table().name) || isARootOfKeptTables(member);
       switch (outcome) {
         case Outcome.Shown _ ->
             note(member, exact ? TableStatus.EXACT : goneState(member), errorOf(member));
@@ -251,6 +258,14 @@ final class Applier {
         case Outcome.Refused(String why) -> note(member, TableStatus.BLOCKED, why);
       }
     }
+  }
+
+  private boolean isARootOfKeptTables(Member member) {
+    Storage storage = member.table().holdings.storage();
+    return storage != null
+        && !storage.layout().isOfATable()
+        && options.selects(member.table().name)
+        && dropped.hasAnyUnder(member.table().name);
   }
 
   private static String waitingState(Member member) {
@@ -322,6 +337,7 @@ final class Applier {
       return false;
     }
     shop.records().commit();
+    shop.loads().end();
     return true;
   }
 }

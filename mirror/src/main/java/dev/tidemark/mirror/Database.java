@@ -23,6 +23,7 @@ import org.postgresql.copy.CopyManager;
  */
 final class Database implements AutoCloseable {
   private static final int OLDEST_VERSION = 14;
+  private static final String LOGIN_SECONDS = "30";
 
   /** Values are text that was made under these, whatever the target's own settings are. */
   static final String VALUE_SETTINGS =
@@ -36,7 +37,8 @@ final class Database implements AutoCloseable {
       SET row_security = off; SET statement_timeout = 0; SET work_mem = '64MB'; SET jit = off;
       SET enable_seqscan = off; SET enable_bitmapscan = off; SET plan_cache_mode = force_generic_plan;
       SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
-      SET quote_all_identifiers = off
+      SET quote_all_identifiers = off;
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
       """;
 
   interface RowReader<T> {
@@ -57,6 +59,7 @@ final class Database implements AutoCloseable {
     properties.setProperty("ApplicationName", "tidemark mirror");
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("targetServerType", "primary");
+    properties.setProperty("socketTimeout", LOGIN_SECONDS);
     properties.putAll(target.login());
     connection = unchecked(() -> DriverManager.getConnection(target.jdbcUrl(), properties));
     try {
@@ -65,6 +68,8 @@ final class Database implements AutoCloseable {
       }
       unchecked(() -> {
         connection.setAutoCommit(false);
+        // An index may take hours to build. The socket's keepalive finds a target that has gone.
+        connection.setNetworkTimeout(Runnable::run, 0);
         return true;
       });
       run("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");

@@ -10,10 +10,16 @@ import org.jspecify.annotations.Nullable;
 final class Ddl {
   private Ddl() {}
 
-  /** The first half of a reshaping: it drops and renames columns. */
+  /**
+   * The first half of a reshaping: it drops and renames columns. The table's layout then also lacks
+   * those that are to be emptied.
+   */
   static StoredTable narrow(StoredTable table, Reshaping reshaping) {
     Storage storage = table.storage();
     List<String> indexed = reshaping.renamed(storage.indexed());
+    if (indexed.size() < storage.indexed().size()) {
+      table.unindexed();
+    }
     List<String> renamed = new ArrayList<>();
     for (Layout.Column column : storage.layout().storedColumns()) {
       if (!reshaping.names().containsKey(column.name())) {
@@ -44,7 +50,14 @@ final class Ddl {
       Optional<Layout.Column> old = narrowed.storage().layout().column(column.name());
       String name = Sql.quote(column.name());
       String fill = reshaping.fills().get(column.name());
-      if (old.isEmpty() && (fill == null || table.isEmpty())) {
+      String emptiedType = reshaping.emptied().get(column.name());
+      if (column.type().equals(emptiedType)) {
+        table.run(
+            "UPDATE ONLY %s SET %2$s = NULL WHERE %2$s IS NOT NULL"
+                .formatted(table.storage().name().sql(), name));
+      } else if (emptiedType != null) {
+        retypes.add("ALTER %s TYPE %s USING NULL".formatted(name, column.type()));
+      } else if (old.isEmpty() && (fill == null || table.isEmpty())) {
         alter(table, "ADD %s %s".formatted(name, column.type()));
       } else if (old.isEmpty() && fill != null) {
         alter(table, "ADD %s %s DEFAULT %s".formatted(name, column.type(), Sql.literal(fill)));

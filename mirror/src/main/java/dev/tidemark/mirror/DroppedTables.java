@@ -151,8 +151,7 @@ final class DroppedTables {
   }
 
   /** The roots that have a kept table which the source may have again. */
-  Set<String> rootsOfLive(LiveTables live) {
-
+  Set<String> rootsOfLive(LivePartitions live) {
     return shop
         .database()
         .list(
@@ -162,6 +161,11 @@ final class DroppedTables {
         .filter(table -> live.find(table).isPresent())
         .map(table -> String.valueOf(table.root()))
         .collect(Collectors.toSet());
+  }
+
+  boolean hasAnyUnder(String root) {
+    return shop.database()
+        .holds("EXISTS (SELECT FROM tidemark_mirror.dropped WHERE root = ?)", root);
   }
 
   List<Kept> under(Name root) {

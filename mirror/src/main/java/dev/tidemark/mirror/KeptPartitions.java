@@ -10,24 +10,27 @@ import java.util.Optional;
 /**
  * Decides, within one {@link Publication}, which kept tables stand under a root.
  *
- * <p>One does so only while it is known to be dropped, no other table may be that same one, and
- * each of its columns is known to be one of the root's. In any doubt it leaves the root for good,
- * with all its values, and its row in {@code tidemark_mirror.dropped} says why.
+ * <p>One does so only while the pipeline has taken its rows back for good, no other partition may
+ * be that same one, and each of its columns is known to be one of the root's. In any doubt it
+ * leaves the root for good, with all its values, and its row in {@code tidemark_mirror.dropped}
+ * says why.
  */
 final class KeptPartitions {
   private final Workshop shop;
   private final DroppedTables dropped;
-  private final LiveTables live;
+  private final LivePartitions live;
+  private final int epoch;
 
   /** Those that this publication has kept, or has taken from their root for a change of columns. */
   private final Map<Name, KeptColumns> columns = new HashMap<>();
 
   private final List<String> news = new ArrayList<>();
 
-  KeptPartitions(Workshop shop, DroppedTables dropped, LiveTables live) {
+  KeptPartitions(Workshop shop, DroppedTables dropped, LivePartitions live, int epoch) {
     this.shop = shop;
     this.dropped = dropped;
     this.live = live;
+    this.epoch = epoch;
   }
 
   /** A sentence for each table that has been left outside its root. */
@@ -39,7 +42,7 @@ final class KeptPartitions {
   void admit(DroppedTables.Kept table, Change.Origin origin, KeptColumns known) {
     columns.put(table.storage().name(), known);
     boolean isWhole = origin == Change.Origin.DROPPED;
-    if (!isWhole && table.id().epoch() != live.epoch()) {
+    if (!isWhole && table.id().epoch() != epoch) {
       leaveOutside(table, "it is from before a new epoch, and was not seen to be dropped");
       return;
     }

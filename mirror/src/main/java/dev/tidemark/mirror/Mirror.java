@@ -28,6 +28,7 @@ public final class Mirror {
 
   private final MirrorOptions options;
   private final Consumer<String> log;
+  private final FirstLoads loads = new FirstLoads();
   private volatile MirrorProgress progress = MirrorProgress.NONE;
   private String lastComplaint = "";
 
@@ -44,23 +45,24 @@ public final class Mirror {
 
   /** Ends only by an exception, for something that waiting would not mend. */
   public void run() throws InterruptedException {
-    try (Database database = new Database(options.target())) {
-      refuseAnUnfitTarget(database);
-    }
-    // Nothing is made in the target for a pipeline that does not exist.
-    Subscription.to(options.pipeline(), options.kafka()).open().close();
-    try (Blobs blobs = Blobs.of(options.pipeline(), options.kafka())) {
-      while (true) {
-        try (Database database = new Database(options.target())) {
+    while (true) {
+      try (Database database = new Database(options.target())) {
+        database.run(LIMITS);
+        refuseAnUnfitTarget(database);
+        database.commit();
+        // Nothing is made in the target for a pipeline that does not exist.
+        Subscription.to(options.pipeline(), options.kafka()).open().close();
+        try (Blobs blobs = Blobs.of(options.pipeline(), options.kafka())) {
           follow(database, blobs);
-        } catch (MirrorException e) {
-          if (!e.endsTheConnection() && !e.isOverALock()) {
-            throw e;
-          }
-          rest("Waiting for the target: " + e.getMessage());
-        } catch (RetriableException e) {
-          rest("Waiting for Kafka: " + e.getMessage());
         }
+      } catch (MirrorException e) {
+        if (e.endsTheConnection() || e.isOverALock()) {
+          rest("Waiting for the target: " + e.getMessage());
+        } else if (!loads.giveUp()) {
+          throw e;
+        }
+      } catch (RetriableException e) {
+        rest("Waiting for Kafka: " + e.getMessage());
       }
     }
   }
@@ -92,7 +94,8 @@ public final class Mirror {
       records.create(options.pipeline());
     }
     Workshop shop =
-        new Workshop(database, records, new Types(database), new CopyWriter(database, blobs::copy));
+        new Workshop(
+            database, records, new Types(database), new CopyWriter(database, blobs::copy), loads);
     Applier applier = new Applier(options, shop, log);
     try (ParcelReader reader =
         new ParcelReader(options, applier.partitions(), records.bookmark(), log)) {
@@ -124,7 +127,7 @@ public final class Mirror {
 
   /** The lock goes with the connection, so a mirror that has lost it can commit nothing more. */
   private void awaitTurn(Database database) throws InterruptedException {
-    database.run(LIMITS);
+
     // The statement of a mirror that was killed would otherwise run to its end. Not every system
     // has it.
     database.attempt(() -> database.run("SET client_connection_check_interval = '1s'"));

@@ -102,14 +102,9 @@ public final class MirrorSnapshot implements AutoCloseable {
         .findFirst();
   }
 
-  /** Whether a table has rows, apart from those of its partitions. */
-  public boolean hasRows(String name) {
-    Records.Saved table = tables.get(name);
-    return table != null
-        && table.holdings().storage() != null
-        && !lost.contains(name)
-        && database.holds(
-            "EXISTS (SELECT FROM ONLY " + table.holdings().storage().name().sql() + ")");
+  /** A sentence for each reason why a query of this root gives other rows than it should. */
+  public List<String> flawsOfRoot(String root) {
+    return new RootCheck(database, tables, lost).flawsOf(root);
   }
 
   /** Gives each row's values, as text under the source's settings. */

@@ -171,12 +171,13 @@ final class MirrorTable {
     List<BufferedRows.Row> added = buffer.rows.added();
     if (holdings.storage() == null
         && added.size() >= FEWEST_LOADED_ROWS
-        && rows.fits(rows.layout())) {
+        && rows.fits(rows.layout())
+        && shop.loads().begin(name)) {
       String schema = buffer.schema.schemaName();
       holdings = holdings.with(StoredTable.createHidden(shop, schema, rows.layout()).storage());
     }
     LaneRows next = PendingRows.append(shop, rows, buffer.rows.removed());
-    if (mayLoad(rows)) {
+    if (mayLoad(rows) && shop.loads().begin(name)) {
       new StoredTable(shop, requireNonNull(holdings.storage())).copy(lane, added);
       next = next.asStored();
     } else {

@@ -12,9 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +30,7 @@ final class ParcelReader implements AutoCloseable {
 
   private final MirrorOptions options;
   private final Consumer<String> log;
-  private final BlockingQueue<Parcel> parcels = new ArrayBlockingQueue<>(16);
+  private final ParcelQueue parcels = new ParcelQueue((int) (COMMIT_BYTES / 4));
   private final Thread thread;
   private volatile @Nullable Throwable failure;
   private volatile boolean closed;
@@ -59,12 +56,12 @@ final class ParcelReader implements AutoCloseable {
 
   /** Empty after a short wait. Throws what the subscription has thrown. */
   Optional<Parcel> next() throws InterruptedException {
-    Parcel parcel = parcels.poll(WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    Optional<Parcel> parcel = parcels.poll(WAIT);
     Throwable thrown = failure;
-    if (parcel == null && thrown != null) {
+    if (parcel.isEmpty() && thrown != null) {
       throw thrown instanceof RuntimeException known ? known : new IllegalStateException(thrown);
     }
-    return Optional.ofNullable(parcel);
+    return parcel;
   }
 
   private void run(Optional<Bookmark> saved) {
@@ -91,9 +88,8 @@ final class ParcelReader implements AutoCloseable {
     boolean grew = false;
     while (!closed && !grew) {
       Batch batch = poll(subscription);
-      for (Change change : batch.changes()) {
-        bytes += CELL_BYTES + weigh(change.before()) + weigh(change.after());
-      }
+      long weight = batch.changes().stream().mapToLong(ParcelReader::weigh).sum();
+      bytes += weight;
       // A cut that lacks a partition may have half of a row's move.
       Cut cut = batch.cut().orElse(null);
       grew =
@@ -102,10 +98,11 @@ final class ParcelReader implements AutoCloseable {
               && names.addAll(subscription.partitionsOf(options.tables()));
       boolean pauses = batch.changes().isEmpty();
       if (cut != null || bytes >= COMMIT_BYTES || (pauses && bytes > 0)) {
-        parcels.put(new Parcel(batch.changes(), grew ? null : cut, subscription.bookmark()));
+        parcels.put(
+            new Parcel(batch.changes(), grew ? null : cut, subscription.bookmark()), weight);
         bytes = 0;
       } else if (!pauses) {
-        parcels.put(new Parcel(batch.changes(), null, null));
+        parcels.put(new Parcel(batch.changes(), null, null), weight);
       }
     }
   }
@@ -130,6 +127,12 @@ final class ParcelReader implements AutoCloseable {
       log.accept("Waiting for Kafka: " + cause.getMessage());
     }
     kafkaAnswers = false;
+  }
+
+  /** Each of its two rows has a reference for every column, also for one that is NULL. */
+  private static long weigh(Change change) {
+    long references = 2L * Integer.BYTES * change.schema().columns().size();
+    return CELL_BYTES + references + weigh(change.before()) + weigh(change.after());
   }
 
   private static long weigh(@Nullable Map<String, Object> row) {

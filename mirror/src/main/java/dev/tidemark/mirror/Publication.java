@@ -31,13 +31,13 @@ final class Publication {
   Publication(
       Workshop shop,
       DroppedTables dropped,
-      LiveTables live,
+      KeptPartitions kept,
       Set<String> rootsOfLive,
       List<Member> members) {
     this.shop = shop;
     this.dropped = dropped;
     this.members = members;
-    kept = new KeptPartitions(shop, dropped, live);
+    this.kept = kept;
     members.forEach(member -> byName.put(member.table().name, member));
     movesTables = byName.keySet().stream().anyMatch(rootsOfLive::contains);
   }

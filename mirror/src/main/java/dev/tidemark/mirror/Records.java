@@ -41,8 +41,9 @@ final class Records {
   /** From version 1, which {@link #TABLES} makes and release 0.8.0 has left. */
   private static final String UPGRADE =
       """
-      ALTER TABLE tidemark_mirror.cut ADD commits bigint NOT NULL DEFAULT 0;
-      ALTER TABLE tidemark_mirror.dropped ADD note text;
+      ALTER TABLE tidemark_mirror.cut ADD commits bigint NOT NULL DEFAULT 0, REPLICA IDENTITY FULL;
+      ALTER TABLE tidemark_mirror.dropped ADD note text, REPLICA IDENTITY FULL;
+      ALTER TABLE tidemark_mirror.pending REPLICA IDENTITY FULL;
       UPDATE tidemark_mirror.cut SET version = 2
       """;
 

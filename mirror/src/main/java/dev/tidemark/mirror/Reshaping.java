@@ -11,8 +11,13 @@ import java.util.stream.Collectors;
  *
  * @param names the new name of each column that stays. The rest are dropped.
  * @param fills by new name, what the table's rows have in a column that is added, unless NULL
+ * @param emptied by new name, the type of each column that stays, but whose values become NULL
  */
-record Reshaping(Map<String, String> names, Map<String, String> fills) {
+record Reshaping(
+    Map<String, String> names, Map<String, String> fills, Map<String, String> emptied) {
+  Reshaping(Map<String, String> names, Map<String, String> fills) {
+    this(names, fills, Map.of());
+  }
 
   static Reshaping none(Layout layout) {
     return new Reshaping(
@@ -36,7 +41,20 @@ record Reshaping(Map<String, String> names, Map<String, String> fills) {
       }
     }
     from.laneColumn().ifPresent(old -> to.laneColumn().ifPresent(next -> names.put(old, next)));
-    return new Reshaping(names, fills);
+    // An alter drops a column that gets another type. Users may have built on it, so here it stays.
+    Map<String, String> emptied = new HashMap<>();
+    Map<String, String> staying = guessed(from, to).names;
+    for (Layout.Column old : from.columns()) {
+      String next = staying.get(old.name());
+      if (next != null
+          && !names.containsKey(old.name())
+          && !names.containsValue(next)
+          && !fills.containsKey(next)) {
+        names.put(old.name(), next);
+        emptied.put(next, old.type());
+      }
+    }
+    return new Reshaping(names, fills, emptied);
   }
 
   /**
@@ -57,24 +75,29 @@ record Reshaping(Map<String, String> names, Map<String, String> fills) {
   }
 
   boolean keepsAllOf(Layout from) {
-    return from.names().stream().allMatch(name -> name.equals(names.get(name)));
+    return emptied.isEmpty()
+        && from.names().stream().allMatch(name -> name.equals(names.get(name)));
   }
 
-  /** What is left of a layout once columns have been dropped and renamed. */
+  /** The columns of a layout that keep their values, under their new names. */
   Layout remainderOf(Layout from) {
     return new Layout(
         from.identity(),
         from.columns().stream()
-            .filter(column -> names.containsKey(column.name()))
+            .filter(column -> keepsValuesOf(column.name()))
             .map(column -> new Layout.Column(column.id(), nameOf(column.name()), column.type()))
             .toList(),
         renamed(from.key()),
         from.laneColumn().filter(names::containsKey).isPresent() ? from.lanes() : 1);
   }
 
-  /** Empty unless all of them stay. */
+  private boolean keepsValuesOf(String column) {
+    return names.containsKey(column) && !emptied.containsKey(nameOf(column));
+  }
+
+  /** Empty unless all of them keep their values. */
   List<String> renamed(List<String> columns) {
-    return names.keySet().containsAll(columns)
+    return columns.stream().allMatch(this::keepsValuesOf)
         ? columns.stream().map(this::nameOf).toList()
         : List.of();
   }

@@ -73,9 +73,7 @@ record Settlement(StoredTable table, Layout from, Reshaping reshaping, boolean g
     if (!hasIds && !goesOn) {
       return Optional.empty();
     }
-    Map<String, String> names = new HashMap<>(Reshaping.guessed(from, to).names());
-    names.values().removeAll(reshaping.names().values());
-    names.putAll(reshaping.names());
+    Map<String, String> names = new HashMap<>(reshaping.names());
     from.laneColumn().ifPresent(names::remove);
     return Optional.of(new Reshaping(names, reshaping.fills()));
   }

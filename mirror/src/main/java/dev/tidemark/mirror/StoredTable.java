@@ -19,7 +19,10 @@ record StoredTable(Workshop shop, Storage storage) {
   /** An index's expression must fit in a page of the catalog. */
   private static final int MOST_HASHED_COLUMNS = 32;
 
-  /** It is made in its final schema, so that it gets the default privileges there. */
+  /**
+   * It is made in its final schema, so that it gets the default privileges there. If the target
+   * publishes it, no row can be deleted without a replica identity.
+   */
   static StoredTable createHidden(Workshop shop, String schema, Layout layout) {
     long number = shop.records().nextNumber();
     Name name = new Name(schema, "_tidemark_loading_" + number);
@@ -28,7 +31,10 @@ record StoredTable(Workshop shop, Storage storage) {
         layout.storedColumns().stream()
             .map(column -> Sql.quote(column.name()) + " " + column.type())
             .collect(joining(", "));
-    shop.database().run("CREATE TABLE %s (%s)".formatted(name.sql(), columns));
+    shop.database()
+        .run(
+            "CREATE TABLE %1$s (%2$s); ALTER TABLE %1$s REPLICA IDENTITY FULL"
+                .formatted(name.sql(), columns));
     return new StoredTable(shop, new Storage(number, name, true, layout, List.of(), false, null));
   }
 

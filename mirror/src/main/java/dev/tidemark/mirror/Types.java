@@ -32,12 +32,16 @@ final class Types {
         sourceType, type -> isKnown(type) ? type : type.endsWith("[]") ? "text[]" : "text");
   }
 
-  /** A {@code regclass} and its like name objects that only the source has. */
+  /**
+   * A {@code regclass} and its like name objects that only the source has, and {@code xml} does not
+   * read back all that it prints.
+   */
   private boolean isKnown(String type) {
     Matcher parts = PLAIN.matcher(type);
     return parts.matches()
         && !type.startsWith("reg")
         && !type.startsWith("aclitem")
+        && !parts.group("name").equals("xml")
         && database.holds(
             """
             EXISTS (SELECT FROM pg_type t WHERE oid = to_regtype(?) AND typtype <> 'c'

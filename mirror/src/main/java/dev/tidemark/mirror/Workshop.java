@@ -1,4 +1,5 @@
 package dev.tidemark.mirror;
 
 /** What the tables of one connection share. */
-record Workshop(Database database, Records records, Types types, CopyWriter writer) {}
+record Workshop(
+    Database database, Records records, Types types, CopyWriter writer, FirstLoads loads) {}

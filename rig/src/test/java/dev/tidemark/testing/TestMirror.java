@@ -34,8 +34,13 @@ public final class TestMirror implements AutoCloseable {
 
   /** Starts one more {@code tidemark mirror}. */
   public JavaProcess start(String... arguments) {
+    return startTowards(url(), arguments);
+  }
+
+  /** The same, with another target. */
+  public JavaProcess startTowards(String url, String... arguments) {
     List<String> line =
-        new ArrayList<>(List.of("mirror", "--config", rig.configFile().toString(), "--to", url()));
+        new ArrayList<>(List.of("mirror", "--config", rig.configFile().toString(), "--to", url));
     line.addAll(List.of(arguments));
     processes.add(
         JavaProcess.tidemark(

@@ -20,6 +20,7 @@ import dev.tidemark.source.TableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -139,6 +140,7 @@ public final class MirrorVerifier {
     long present = present();
     try (MirrorSnapshot mirror = awaitMirror(batch, present, deadlineNanos)) {
       Map<TableName, Shape> shapes = shapes(batch);
+      Map<String, List<String>> ofRoots = new HashMap<>();
       for (Open table : batch) {
         table.rounds++;
         Optional<List<String>> columns = mirror.columns(table.name());
@@ -160,7 +162,7 @@ public final class MirrorVerifier {
                       access.spillDirectory()));
           audits.put(table.name(), audit);
           audit.readMirror(mirror);
-          checkRoot(mirror, table, audit.flaws());
+          checkRoot(mirror, table, ofRoots, audit.flaws());
         }
       }
       return mirror.bookmark().filter(_ -> mirror.pos() >= present);
@@ -222,15 +224,16 @@ public final class MirrorVerifier {
         .filter(root -> selection.isEmpty() || selection.contains(root));
   }
 
-  private void checkRoot(MirrorSnapshot mirror, Open table, List<String> flaws) {
+  private void checkRoot(
+      MirrorSnapshot mirror, Open table, Map<String, List<String>> ofRoots, List<String> flaws) {
     Optional<String> root = rootOf(table.listing);
     Optional<String> found = mirror.root(table.name());
     if (!found.equals(root)) {
       flaws.add(
           "the source has it under %s, and the mirror under %s"
               .formatted(root.orElse("no root"), found.orElse("no root")));
-    } else if (root.isPresent() && mirror.hasRows(root.get())) {
-      flaws.add("the mirror's " + root.get() + " has rows that are in none of its partitions");
+    } else if (root.isPresent()) {
+      flaws.addAll(ofRoots.computeIfAbsent(root.get(), mirror::flawsOfRoot));
     }
   }
 

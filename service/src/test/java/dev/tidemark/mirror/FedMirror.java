@@ -99,7 +99,8 @@ final class FedMirror implements AutoCloseable {
   private Applier start(Database target) {
     CopyWriter writer =
         new CopyWriter(target, (reference, out) -> out.write(blobs.get(reference).getBytes(UTF_8)));
-    Workshop shop = new Workshop(target, new Records(target), new Types(target), writer);
+    Workshop shop =
+        new Workshop(target, new Records(target), new Types(target), writer, new FirstLoads());
     return new Applier(options, shop, log::add);
   }
 
@@ -212,6 +213,12 @@ final class FedMirror implements AutoCloseable {
     Parcel parcel = new Parcel(List.copyOf(changes), cut, Bookmarks.start());
     changes.clear();
     return applier.apply(parcel);
+  }
+
+  List<String> flawsOfRoot(String root) {
+    try (MirrorSnapshot snapshot = new MirrorSnapshot(options.target(), "test", List.of())) {
+      return snapshot.flawsOfRoot("public." + root);
+    }
   }
 
   TableStatus status(String table) {

@@ -7,6 +7,7 @@ import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.local.JavaProcess;
+import dev.tidemark.local.Ports;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
@@ -241,6 +242,34 @@ class MirrorIT {
     String url = mirror.output().replaceFirst("(?s).*Metrics are at (\\S+).*", "$1");
     try (InputStream metrics = URI.create(url).toURL().openStream()) {
       return new String(metrics.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  @Test
+  void aFirstLoadThatTheTargetRefusesBlocksOnlyItsTable() {
+    try (TestMirror mirror = new TestMirror(rig, "refusing")) {
+      mirror.execute(
+          """
+          CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF current_query() LIKE '%"book"%' THEN RAISE 'no books here'; END IF; END $$;
+          CREATE EVENT TRIGGER refuse ON ddl_command_start EXECUTE FUNCTION refuse()
+          """);
+      mirror.start("public.ledger_1", "public.fixed");
+      mirror.await(
+          "SELECT error FROM tidemark_mirror.tables WHERE name = 'public.ledger_1'",
+          "no books here");
+      mirror.await("SELECT count(*) FROM fixed", "2");
+      mirror.execute("DROP EVENT TRIGGER refuse");
+      mirror.await("SELECT count(*) >= 3000 FROM ledger_1", "t");
+    }
+  }
+
+  @Test
+  void aMirrorWaitsForATargetThatIsDownAtItsStart() {
+    try (TestMirror mirror = new TestMirror(rig, "down")) {
+      mirror
+          .startTowards("postgresql://postgres@127.0.0.1:%d/down".formatted(Ports.free()))
+          .awaitOutput("Waiting for the target", Programs.PATIENCE);
     }
   }
 

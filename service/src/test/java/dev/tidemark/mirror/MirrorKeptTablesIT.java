@@ -181,12 +181,15 @@ class MirrorKeptTablesIT {
   }
 
   @Test
-  void aKeptPartitionLeavesItsRootThoughItsTableIsBackOutsideIt() {
+  void aPartitionThatIsKeptAtItsDetachStaysUnderItsRootUntilItIsAttachedToAny() {
     drop(OLD);
+    mirror.row(OLD, 0, 1, 1L, 2L);
+    mirror.detach(OLD, "t");
     mirror.cut();
-    Schema again = schema("aside#1", 1, NO_KEY, "1 a integer", "2 b integer");
-    mirror.row(again, 0, 1, 1L, 2L);
-    mirror.cut(again);
+    assertThat(mirror.rows("TABLE t")).containsExactly("(1,2)", "(3,4)");
+
+    mirror.stands(OLD, LIVE, "archive");
+    mirror.cut();
     assertThat(mirror.rows("TABLE t")).containsExactly("(3,4)");
   }
 
@@ -251,6 +254,28 @@ class MirrorKeptTablesIT {
     mirror.cut();
     assertThat(mirror.rows("TABLE v")).containsExactly("(5,6)");
     assertThat(mirror.rows("TABLE t")).containsExactly("(1,2)", "(3,4)", "(5,6)");
+  }
+
+  @Test
+  void aRootWithOnlyKeptPartitionsIsExact() {
+    drop(OLD);
+    drop(YOUNG);
+    mirror.cut();
+    assertThat(mirror.rows("SELECT name, state FROM tidemark_mirror.tables"))
+        .containsExactly("(public.t,exact)");
+  }
+
+  @Test
+  void verifyingNamesAKeptPartitionThatTheRootLacksAndATableThatItShouldNotHave() {
+    drop(OLD);
+    mirror.cut();
+    assertThat(mirror.flawsOfRoot("t")).isEmpty();
+    String kept = mirror.texts("SELECT relation::text FROM tidemark_mirror.dropped").getFirst();
+    mirror.execute("ALTER TABLE " + kept + " NO INHERIT t; CREATE TABLE stranger () INHERITS (t)");
+    assertThat(mirror.flawsOfRoot("t"))
+        .containsExactly(
+            "the mirror's public.t has the rows of public.stranger, which is not one of its partitions",
+            "the mirror's public.t lacks its kept partition " + kept);
   }
 
   private void copy(Schema partition, Object... row) {

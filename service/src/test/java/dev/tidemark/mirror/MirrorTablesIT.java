@@ -21,6 +21,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -49,7 +50,10 @@ class MirrorTablesIT {
   static void start() {
     server =
         PostgresServer.start(
-            "lock_timeout = '500ms'", "max_locks_per_transaction = 16", "max_connections = 100");
+            "lock_timeout = '500ms'",
+            "wal_level = logical",
+            "max_locks_per_transaction = 16",
+            "max_connections = 100");
   }
 
   @AfterAll
@@ -140,6 +144,70 @@ class MirrorTablesIT {
     mirror.cut();
     assertThat(mirror.status("t").state()).isEqualTo(TableStatus.BLOCKED);
     assertThat(mirror.rows("TABLE t")).containsExactly("(110)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"integer", "numeric(6,2)"})
+  void aColumnWhoseValuesTheSourceRewritesKeepsItsPlaceItsIndexAndItsGrant(String type) {
+    Schema old = schema("t", 1, NO_KEY, "1 v integer", "2 n integer");
+    Schema next = schema("t", 1, NO_KEY, "1 v " + type, "2 n integer");
+    mirror.row(old, 0, 1, 5L, 1L);
+    mirror.row(old, 0, 1, 6L, 2L);
+    mirror.cut(old);
+    mirror.execute("CREATE INDEX mine ON t (v, n); GRANT SELECT (v) ON t TO pg_monitor");
+    mirror.alter(next, 0, new Alteration(List.of("v"), Map.of(), Map.of()));
+    mirror.row(next, 0, -1, null, 1L);
+    mirror.row(next, 0, 1, "7", 1L);
+    mirror.cut(next);
+    assertThat(mirror.rows("SELECT v::integer, n FROM t AS t (v, n)"))
+        .containsExactly("(,2)", "(7,1)");
+    assertThat(
+            mirror.rows(
+                "SELECT to_regclass('mine'), has_column_privilege('pg_monitor', 't', 'v', 'SELECT')"))
+        .containsExactly("(mine,t)");
+  }
+
+  @Test
+  void xmlKeepsTheTextThatTheSourcePrints() {
+    Schema table = schema("t", 1, NO_KEY, "1 body xml");
+    mirror.row(table, 0, 1, "\n<a>\f</a>");
+    mirror.cut(table);
+    assertThat(mirror.texts("TABLE t")).containsExactly("\n<a>\f</a>");
+  }
+
+  @Test
+  void aTargetThatPublishesAllItsTablesTakesDeletes() {
+    mirror.execute("CREATE PUBLICATION onward FOR ALL TABLES");
+    try {
+      mirror.close();
+      mirror = new FedMirror(server, true);
+      Schema table = schema("t", 1, ID, "1 id integer");
+      mirror.row(table, 0, 1, 1L);
+      mirror.row(table, 0, 1, 2L);
+      mirror.cut(table);
+      mirror.row(table, 0, -1, 1L);
+      mirror.live(table);
+      mirror.cut();
+      assertThat(mirror.rows("TABLE t")).containsExactly("(2)");
+    } finally {
+      server.execute("DROP PUBLICATION onward");
+    }
+  }
+
+  @Test
+  void noLimitOfTheTargetOrOfTheLoginCutsAStatementShort() {
+    Properties login = new Properties();
+    login.setProperty("user", "postgres");
+    login.setProperty("socketTimeout", "2");
+    login.setProperty("options", "-c transaction_timeout=2s");
+    boolean hasTheSetting =
+        !mirror.texts("SELECT name FROM pg_settings WHERE name = 'transaction_timeout'").isEmpty();
+    if (!hasTheSetting) {
+      login.remove("options");
+    }
+    try (Database database = new Database(new Target("test", server.jdbcUrl("postgres"), login))) {
+      assertThat(database.number("SELECT 1 FROM pg_sleep(2.5)")).isOne();
+    }
   }
 
   @Test

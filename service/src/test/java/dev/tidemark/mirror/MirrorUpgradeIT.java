@@ -31,6 +31,9 @@ class MirrorUpgradeIT {
         InputStream dump = getClass().getResourceAsStream("mirror-0.8.0.sql")) {
       server.execute(new String(dump.readAllBytes(), UTF_8));
       assertThat(mirror.rows("TABLE t")).containsExactly("(1)", "(2)", "(2)", "(3)");
+      assertThat(mirror.flawsOfRoot("t"))
+          .containsExactly(
+              "the mirror's public.t has tidemark_dropped.back_12, which is a former copy of public.back");
       mirror.restart();
 
       Schema back = schema("back#2", 1, NO_KEY, "1 total integer");
@@ -50,6 +53,7 @@ class MirrorUpgradeIT {
       assertThat(mirror.rows("SELECT total FROM t")).containsExactly("(1)", "(2)", "(3)", "(4)");
       assertThat(mirror.rows("SELECT name FROM tidemark_mirror.dropped WHERE note IS NOT NULL"))
           .containsExactly("(public.back)");
+      assertThat(mirror.flawsOfRoot("t")).isEmpty();
       assertThat(mirror.rows("TABLE orders")).containsExactly("(2,<b/>)", "(3,<c/>)");
       assertThat(mirror.rows("SELECT c34 FROM wide")).containsExactly("(1)");
       assertThat(mirror.rows("SELECT name FROM tidemark_mirror.tables WHERE NOT exact")).isEmpty();
