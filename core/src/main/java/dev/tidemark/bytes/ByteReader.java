@@ -18,6 +18,11 @@ public final class ByteReader {
     return position < end;
   }
 
+  /** The index in the slice's array of the next byte. */
+  public int position() {
+    return position;
+  }
+
   public int readByte() {
     return array[advance(1)] & 0xFF;
   }

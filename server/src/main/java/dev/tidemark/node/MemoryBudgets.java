@@ -3,6 +3,7 @@ package dev.tidemark.node;
 import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.cluster.coordinator.tables.Sizing;
 import dev.tidemark.config.ConfigException;
+import dev.tidemark.follow.relay.Relay;
 
 /**
  * Divides the heap so that one node can hold every role at once. Half is left for Kafka's clients,
@@ -10,6 +11,7 @@ import dev.tidemark.config.ConfigException;
  */
 record MemoryBudgets(long heapBytes, int shards) {
   private static final long SMALLEST_BYTES = 256 << 10;
+  private static final int SMALLEST_SPLIT_BYTES = 64 << 10;
   private static final long LARGEST_SHARD_BYTES = 256 << 20;
   private static final long CRAMPED_BELOW_BYTES = 100 << 20;
   private static final long HEAP_BYTES_PER_BUSY_SHARD = 6 << 20;
@@ -42,6 +44,11 @@ record MemoryBudgets(long heapBytes, int shards) {
 
   long shardBytes() {
     return Math.clamp(heapBytes / 4 / shards, SMALLEST_BYTES, LARGEST_SHARD_BYTES);
+  }
+
+  /** A relay may be filling a journal batch for every shard, and each merger holds one whole. */
+  int splitBytes() {
+    return Math.clamp(heapBytes / 16 / shards, SMALLEST_SPLIT_BYTES, Relay.SPLIT_BYTES);
   }
 
   /** For all of the node's reads together. */

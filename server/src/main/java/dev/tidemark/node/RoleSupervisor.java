@@ -217,7 +217,8 @@ final class RoleSupervisor {
             pipeline.progressSoFar(),
             new NewTablePlacer(config, pipeline.catalog(), pipeline.shardCounts().placed()),
             config.node().spillDirectory(),
-            Relay.SPLIT_BYTES);
+            new MemoryBudgets(budgets.heapBytes(), pipeline.shardCounts().journaled())
+                .splitBytes());
     relayEpoch = relay.epoch();
     return new Run(
         relay::step,

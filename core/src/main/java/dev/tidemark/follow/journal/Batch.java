@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param stamp identifies the transaction at {@code to}, so that a relay can tell whether the
  *     source still has the same history
  * @param previous of what lies before this batch; null in batches of versions 1 and 2
+ * @param outline the entries other than rows and commits, which is cheaper to go through
  */
 public record Batch(
     Lineage lineage,
@@ -18,7 +19,31 @@ public record Batch(
     Cursor to,
     long stamp,
     @Nullable LastTransaction previous,
-    List<Entry> entries) {
+    List<Entry> entries,
+    List<Entry> outline) {
+
+  public Batch(
+      Lineage lineage,
+      long floor,
+      Cursor from,
+      Cursor to,
+      long stamp,
+      @Nullable LastTransaction previous,
+      List<Entry> entries) {
+    this(
+        lineage,
+        floor,
+        from,
+        to,
+        stamp,
+        previous,
+        entries,
+        entries.stream().filter(Batch::isOutline).toList());
+  }
+
+  static boolean isOutline(Entry entry) {
+    return !(entry instanceof Entry.Row || entry instanceof Entry.Commit);
+  }
 
   /** As far as this batch tells, for a cursor that is not before it. */
   @Nullable LastTransaction lastUpTo(Cursor cursor) {
@@ -26,7 +51,7 @@ public record Batch(
       return null;
     }
     LastTransaction last = previous;
-    for (Entry entry : entries) {
+    for (Entry entry : outline) {
       if (entry instanceof Entry.Begin begin && begin.pos() <= cursor.pos()) {
         last = LastTransaction.of(begin);
       }

@@ -10,12 +10,17 @@ import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.source.Description;
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what {@link BatchBuilder} wrote. Only a large image is a view of the given bytes. */
+/**
+ * Reads what {@link BatchBuilder} wrote. The batch keeps the given bytes, but of its entries only a
+ * large image does.
+ */
 public final class BatchParser {
   private static final Entry COMMIT = new Entry.Commit();
 
@@ -51,12 +56,62 @@ public final class BatchParser {
     long stamp = in.readVarLong();
     LastTransaction previous =
         version > 2 ? new LastTransaction(in.readVarLong(), in.readVarLong()) : null;
-    List<Entry> entries = new ArrayList<>();
-
+    List<Entry> outline = new ArrayList<>();
+    IntStream.Builder places = IntStream.builder();
     while (in.hasMore()) {
-      entries.add(entry(in));
+      int start = in.position();
+      Entry entry = entry(in);
+      if (Batch.isOutline(entry)) {
+        places.add(~outline.size());
+        outline.add(entry);
+      } else {
+        places.add(start);
+      }
     }
-    return new Batch(lineage, floor, from, to, stamp, previous, entries);
+    List<Entry> entries = new Entries(bytes, places.build().toArray(), outline);
+    return new Batch(lineage, floor, from, to, stamp, previous, entries, outline);
+  }
+
+  /**
+   * Parses a row again each time that it is asked for. Objects for all of a batch's short rows
+   * would take several times its size, in every shard at once.
+   */
+  private static final class Entries extends AbstractList<Entry> {
+    private final Slice bytes;
+
+    /** Each entry's index in the array of the bytes, or the complement of that in the outline. */
+    private final int[] places;
+
+    private final List<Entry> outline;
+
+    Entries(Slice bytes, int[] places, List<Entry> outline) {
+      this.bytes = bytes;
+      this.places = places;
+      this.outline = outline;
+    }
+
+    @Override
+    public Entry get(int index) {
+      int place = places[index];
+      if (place < 0) {
+        return outline.get(~place);
+      }
+      Entry entry = entry(new ByteReader(new Slice(bytes.array(), place, bytes.end() - place)));
+      return entry instanceof Entry.Row row
+          ? new Entry.Row(
+              row.number(),
+              row.relation(),
+              row.layout(),
+              copy(row.before()),
+              copy(row.after()),
+              row.pages())
+          : entry;
+    }
+
+    @Override
+    public int size() {
+      return places.length;
+    }
   }
 
   private static Entry entry(ByteReader in) {
@@ -86,7 +141,7 @@ public final class BatchParser {
 
   private static Entry row(ByteReader in, Pages pages) {
     return new Entry.Row(
-        in.readVarLong(), in.readVarLong(), in.readInt(), image(in), image(in), pages);
+        in.readVarLong(), in.readVarLong(), in.readInt(), in.readSized(), in.readSized(), pages);
   }
 
   /**
@@ -94,8 +149,7 @@ public final class BatchParser {
    * would keep its whole batch alive. There is no room to copy a large one, and whoever takes that
    * holds the {@link LargeRowLock} until it is sent or on disk.
    */
-  private static @Nullable Slice image(ByteReader in) {
-    Slice image = in.readSized();
+  private static @Nullable Slice copy(@Nullable Slice image) {
     return image == null || LargeRowLock.isLarge(image.length())
         ? image
         : Slice.of(image.toArray());

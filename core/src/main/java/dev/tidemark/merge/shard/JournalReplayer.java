@@ -178,7 +178,7 @@ final class JournalReplayer implements AutoCloseable {
         merger.parkHeldChanges();
       }
       offset = next.nextOffset();
-      for (Entry entry : next.batch().entries().reversed()) {
+      for (Entry entry : next.batch().outline().reversed()) {
         if (entry instanceof Entry.Begin begin) {
           commitMillis = begin.commitMicros() / 1000;
           break;
@@ -245,7 +245,7 @@ final class JournalReplayer implements AutoCloseable {
 
   private List<List<Staged>> chunksOf(Batch batch) {
     List<List<Staged>> chunks = new ArrayList<>();
-    for (Entry entry : batch.entries()) {
+    for (Entry entry : batch.outline()) {
       if (entry instanceof Entry.Marked(long _, Mark.High high)) {
         chunks.add(
             high.stagedFor(shard).stream().filter(part -> !part.equals(Staged.NOTHING)).toList());

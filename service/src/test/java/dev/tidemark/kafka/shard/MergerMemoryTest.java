@@ -111,6 +111,23 @@ class MergerMemoryTest {
     }
   }
 
+  /** Every shard may be in the middle of one, waiting for Kafka. */
+  @Test
+  void aParsedBatchOfShortRowsTakesLittleMoreThanItsBytes() {
+    BatchBuilder batch = new BatchBuilder();
+    for (int number = 1; number <= 1_000_000; number++) {
+      batch.row(number, 1, 1, null, Samples.image("" + number));
+    }
+    byte[] stored =
+        batch.finish(Fixtures.lineage(0, 0, 0, 0, 0), 0, Cursor.after(1), Cursor.after(2), 0);
+    long idleBytes = heapBytes();
+
+    List<Entry> entries = BatchParser.parse(Slice.of(stored)).entries();
+
+    assertThat(heapBytes() - idleBytes).isLessThan(stored.length);
+    assertThat(entries).hasSize(1_000_000);
+  }
+
   private static long heapBytes() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
