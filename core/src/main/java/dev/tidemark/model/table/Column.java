@@ -27,13 +27,15 @@ public record Column(
     boolean nullable,
     List<String> labels,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Character delimiter) {
+  static final Interner<String> LABELS = new Interner<>();
+
   private static final Pattern DECIMAL = Pattern.compile("numeric\\(\\d+,(\\d+)\\)");
 
   /** A node may hold a million columns, of which many share a name and most a type. */
   public Column {
     name = name.intern();
     type = type.intern();
-    labels = labels.isEmpty() ? List.of() : labels.stream().map(String::intern).toList();
+    labels = LABELS.intern(labels);
   }
 
   /** With no id. */

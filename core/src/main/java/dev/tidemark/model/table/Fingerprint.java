@@ -42,9 +42,11 @@ public record Fingerprint(
   /** Stands for a column that announced DDL has added or renamed. */
   private static final Field ANY_FIELD = new Field(-1, 0, false, 0);
 
+  private static final Interner<Label> LABELS = new Interner<>();
+
   public Fingerprint {
     fields = new PackedFields(fields);
-    labels = Objects.requireNonNullElse(labels, List.of());
+    labels = LABELS.intern(Objects.requireNonNullElse(labels, List.of()));
     enums = Objects.requireNonNullElse(enums, List.of());
   }
 
@@ -60,7 +62,11 @@ public record Fingerprint(
   }
 
   /** An enum's labels in their order, and the names of the columns of that type. */
-  public record Enumeration(List<String> columns, List<String> labels) {}
+  public record Enumeration(List<String> columns, List<String> labels) {
+    public Enumeration {
+      labels = Column.LABELS.intern(labels);
+    }
+  }
 
   /**
    * One label of an enum.

@@ -25,6 +25,12 @@ final class FingerprintScanner {
 
   private static final int MARK_TABLES = 20;
 
+  /** Every shard holds a mark at once, so only one table's may be larger. */
+  private static final int MARK_BYTES = 256 << 10;
+
+  /** A transaction's marks are all in memory, and each label takes about 100 bytes there. */
+  private static final int TRANSACTION_LABELS = 50_000;
+
   private final Session session;
   private final Deque<Long> ahead = new ArrayDeque<>();
   private final Map<Long, Fingerprint> logged = new HashMap<>();
@@ -43,10 +49,22 @@ final class FingerprintScanner {
     }
     List<Fingerprint> changed = new ArrayList<>(session.fingerprints(relations));
     changed.removeIf(now -> now.equals(logged.get(now.relation())));
-    List<byte[]> marks = marks(changed);
-    if (!marks.isEmpty()) {
-      session.mark(marks);
+    while (!changed.isEmpty()) {
+      List<Fingerprint> some = changed.subList(0, inOneTransaction(changed));
+      List<byte[]> marks = marks(some);
+      if (!marks.isEmpty()) {
+        session.mark(marks);
+      }
+      some.clear();
     }
+  }
+
+  private static int inOneTransaction(List<Fingerprint> changed) {
+    int tables = 0;
+    for (int labels = 0; tables < changed.size() && labels < TRANSACTION_LABELS; tables++) {
+      labels += changed.get(tables).labels().size();
+    }
+    return tables;
   }
 
   /** The marks to log in one transaction with these tables' starts, so before any read. */
@@ -73,7 +91,7 @@ final class FingerprintScanner {
   /** Large enums get a mark for each table. One that fits none is left to the source's triggers. */
   private static Stream<byte[]> encode(Token token, List<Fingerprint> some) {
     byte[] mark = new Mark.Heartbeat(token, 0, some, null).encode();
-    if (mark.length <= Session.MAX_MARK_BYTES) {
+    if (mark.length <= (some.size() == 1 ? Session.MAX_MARK_BYTES : MARK_BYTES)) {
       return Stream.of(mark);
     }
     return some.size() == 1

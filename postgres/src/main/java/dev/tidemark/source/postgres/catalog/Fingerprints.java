@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +28,9 @@ import java.util.stream.IntStream;
  * TOAST table.
  */
 public record Fingerprints(Database database, Names names, SourceOptions options) {
+  /** The driver holds an answer whole, and each table's row has every label of its enums. */
+  private static final int QUERY_TABLES = 50;
+
   /** Types below id 16384 are built in. */
   private static final String SQL =
       """
@@ -93,8 +97,14 @@ public record Fingerprints(Database database, Names names, SourceOptions options
 
   public List<Fingerprint> take(List<Long> relations) {
     Function<TableColumns, Set<String>> denied = options.gates().denied();
-    return IllegibleNames.among(
-        relations, some -> database.query(names.sql(SQL), row -> read(row, denied), (Object) some));
+    Function<long[], List<Fingerprint>> query =
+        some -> database.query(names.sql(SQL), row -> read(row, denied), (Object) some);
+    return relations.stream()
+        .sorted()
+        .distinct()
+        .gather(Gatherers.windowFixed(QUERY_TABLES))
+        .flatMap(some -> IllegibleNames.among(some, query).stream())
+        .toList();
   }
 
   private Fingerprint read(ResultSet row, Function<TableColumns, Set<String>> denied)
