@@ -11,6 +11,9 @@ The others were judged by their keys. Heap dumps of nodes that ran out of memory
 | The [batches of rows that wait for Kafka](bugs/backfill-kept-journal-batches-alive.md) | Lanes, squared | Rows are copies. |
 | [Changes that wait for their commit](bugs/arrow-rows-waited-outside-the-budget.md) | Lanes, times 256 KiB | They spill. |
 | [Records that are being parked or drained](bugs/parking-opened-a-whole-turn.md) | The backlog | Half a batch for each shard |
+| [Each shard's journal batch](bugs/every-shard-parsed-a-whole-batch.md), in the relay and once parsed | Shards, times megabytes | A sixteenth of the relay's heap |
+| The [tokens of a scan by page](bugs/tokens-of-a-repair-filled-the-heap.md) | Reads, times open transactions, times lanes | 64 KiB for each lane |
+| The [labels of enums](bugs/each-table-copied-its-enums.md) | Tables, times labels | One copy |
 | A large [journal batch of which a row was still held](bugs/large-batches-outlasted-their-turn.md) | Shards, times 64 MiB | One for the node |
 | A batch or a chunk [from a larger node](bugs/large-relay-killed-a-small-merger.md), and a row that a reader gets | The row | About a sixth of the heap |
 | A [record that has grown](bugs/row-grows-as-it-is-encoded.md) | Up to 13 times the row | It stays compressed, or is opened up to a quarter of the heap. |

@@ -27,7 +27,9 @@ final class SourcePieceJob implements Job {
 
   private static final long MOST_PAGES = 8192;
 
-  /** Checkpoints hold each token of a scan by page, so it has about this many reads at most. */
+  /**
+   * Each fold of a scan by page goes through its tokens, so it has about this many reads at most.
+   */
   private static final long MOST_READS_BY_PAGE = 8192;
 
   private enum Stage {

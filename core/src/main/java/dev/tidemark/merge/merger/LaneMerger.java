@@ -311,7 +311,7 @@ final class LaneMerger {
         high.stagedFor(shard.index).get(lane.slot.rank() - high.placement().firstRank());
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : shard.staging.fetch(staged);
-    if (!staged.equals(Staged.NOTHING) || copy.windows.archive().hasParts()) {
+    if (!staged.equals(Staged.NOTHING) || copy.windows.storeOffsets().findAny().isPresent()) {
       shard.unsavedChunkPos = shard.pos();
     }
     if (rows.isEmpty() || !copy.windows.fetch(high)) {

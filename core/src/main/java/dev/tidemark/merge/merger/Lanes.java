@@ -81,7 +81,7 @@ final class Lanes {
 
   /** The offsets in the {@link WindowStore} that are needed, from the first to the last. */
   LongSummaryStatistics archivedOffsets() {
-    return copies().flatMapToLong(copy -> copy.windows.archive().offsets()).summaryStatistics();
+    return copies().flatMapToLong(copy -> copy.windows.storeOffsets()).summaryStatistics();
   }
 
   /** The position of the oldest open window's low mark; the maximum if none is open. */

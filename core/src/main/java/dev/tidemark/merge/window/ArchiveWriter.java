@@ -2,13 +2,11 @@ package dev.tidemark.merge.window;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.merge.window.ArchiveFormat.Address;
 import dev.tidemark.merge.window.ArchiveFormat.IndexEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Writes one part of a {@link WindowArchive}, from halves that come in the order of buckets. */
 final class ArchiveWriter implements WindowBuffer.Visitor {
@@ -55,10 +53,8 @@ final class ArchiveWriter implements WindowBuffer.Visitor {
   }
 
   private Optional<Address> append(byte[] block) {
-    OptionalLong offset = failed ? OptionalLong.empty() : store.append(block);
-    failed = offset.isEmpty();
-    return failed
-        ? Optional.empty()
-        : Optional.of(new Address(offset.getAsLong(), StagingCodec.hash(Slice.of(block))));
+    Optional<Address> address = failed ? Optional.empty() : ArchiveFormat.append(store, block);
+    failed = address.isEmpty();
+    return address;
   }
 }

@@ -2,8 +2,6 @@ package dev.tidemark.merge.window;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.copy.staging.StagingCodec;
-import dev.tidemark.merge.window.ArchiveFormat.Address;
 import dev.tidemark.merge.window.ArchiveFormat.IndexEntry;
 import dev.tidemark.model.chunk.Chunk;
 import java.util.Comparator;
@@ -41,7 +39,7 @@ final class InheritedPart {
   /** False if the store has lost something that this chunk needs. */
   boolean fetch(Chunk chunk) {
     if (unfetched == null) {
-      unfetched = get(part.index()).map(ArchiveFormat::openIndex).orElse(null);
+      unfetched = ArchiveFormat.get(store, part.index()).map(ArchiveFormat::openIndex).orElse(null);
       if (unfetched == null) {
         return false;
       }
@@ -49,7 +47,7 @@ final class InheritedPart {
     for (IndexEntry entry : List.copyOf(unfetched)) {
       if (entry.lastBucket() >= WindowBuffer.firstBucket(chunk)
           && entry.firstBucket() <= WindowBuffer.lastBucket(chunk)) {
-        Optional<byte[]> block = get(entry.block());
+        Optional<byte[]> block = ArchiveFormat.get(store, entry.block());
         if (block.isEmpty()) {
           return false;
         }
@@ -89,11 +87,5 @@ final class InheritedPart {
       pieces.put(new Piece(bucket, entry.block().offset()), file.size());
       file.append(piece.slice());
     });
-  }
-
-  private Optional<byte[]> get(Address address) {
-    return store
-        .get(address.offset())
-        .filter(block -> StagingCodec.hash(Slice.of(block)) == address.hash());
   }
 }

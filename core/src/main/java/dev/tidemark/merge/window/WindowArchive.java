@@ -51,12 +51,12 @@ public final class WindowArchive implements AutoCloseable {
     return throughPos;
   }
 
-  public boolean hasParts() {
+  boolean hasParts() {
     return !parts.isEmpty();
   }
 
   /** The first and the last offset that each part has in the store. */
-  public LongStream offsets() {
+  LongStream offsets() {
     return parts.stream().flatMapToLong(part -> LongStream.of(part.from(), part.index().offset()));
   }
 

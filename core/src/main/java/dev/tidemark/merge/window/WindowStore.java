@@ -3,7 +3,10 @@ package dev.tidemark.merge.window;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Where one shard keeps the older changes of windows that stay open for long. For one thread. */
+/**
+ * Where one shard keeps the older changes of windows that stay open for long, and the tokens of
+ * scans by page. For one thread.
+ */
 public interface WindowStore {
   /**
    * How much journal may pass before a window counts as long. A successor then reads the journal

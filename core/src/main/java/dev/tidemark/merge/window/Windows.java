@@ -3,6 +3,8 @@ package dev.tidemark.merge.window;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Range;
@@ -15,8 +17,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One generation's open windows, and the changes that they may need. */
@@ -40,14 +45,20 @@ public final class Windows implements AutoCloseable {
     }
   }
 
-  public record Saved(List<Window> open, long doubtfulFrom, WindowArchive.@Nullable Saved archive) {
-    public static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE, null);
+  public record Saved(
+      List<Window> open,
+      long doubtfulFrom,
+      WindowArchive.@Nullable Saved archive,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<PageTokens.Block> tokens) {
+    public static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE, null, List.of());
   }
 
   private final Supplier<Entry.Begin> transaction;
   private final WindowArchive archive;
   private final WindowBuffer backlog;
   private final DividedBuckets buckets;
+  private final PageTokens pageTokens;
   private final Map<Long, Window> open = new LinkedHashMap<>();
   private final DoubtfulCommits doubtful;
   private final long savedDoubtfulFrom;
@@ -60,12 +71,13 @@ public final class Windows implements AutoCloseable {
     this.backlog = new WindowBuffer(spills);
     this.archive = new WindowArchive(spills, store, saved.archive());
     this.buckets = new DividedBuckets(spills, archive, backlog);
+    this.pageTokens = new PageTokens(spills, store, saved.tokens());
     this.savedDoubtfulFrom = saved.doubtfulFrom();
     saved.open().forEach(window -> open.put(window.read(), window));
   }
 
   public Saved save() {
-    return new Saved(List.copyOf(open.values()), doubtfulFrom(), archive.save());
+    return new Saved(List.copyOf(open.values()), doubtfulFrom(), archive.save(), pageTokens.save());
   }
 
   /** Keeps one half of a change of the current transaction. */
@@ -121,7 +133,8 @@ public final class Windows implements AutoCloseable {
   public void stored(StoredScan news) {
     Window window = open.get(news.read());
     if (window != null && window.scan() == null) {
-      StoredScan all = window.stored() == null ? news : window.stored().plus(news.pieces());
+      StoredScan all =
+          pageTokens.moveOut(window.stored() == null ? news : window.stored().plus(news.pieces()));
       open.put(
           news.read(),
           new Window(
@@ -160,6 +173,7 @@ public final class Windows implements AutoCloseable {
     Window closed = open.remove(read);
     if (closed != null && closed.storedByPage() != null) {
       open.values().removeIf(window -> window.pagesOf() == read);
+      pageTokens.forget(read);
     }
     if (open.isEmpty()) {
       buckets.close();
@@ -170,8 +184,9 @@ public final class Windows implements AutoCloseable {
     return open.values();
   }
 
-  public WindowArchive archive() {
-    return archive;
+  /** Offsets of the {@link WindowStore}, with the first and the last that a successor needs. */
+  public LongStream storeOffsets() {
+    return LongStream.concat(archive.offsets(), pageTokens.offsets());
   }
 
   /** The lowest position that a successor needs from the journal. */
@@ -186,9 +201,9 @@ public final class Windows implements AutoCloseable {
     }
   }
 
-  /** Comes before {@link #fold}. False if changes that the chunk needs are lost. */
+  /** Comes before {@link #fold}. False if changes or tokens that the chunk needs are lost. */
   public boolean fetch(Mark.High high) {
-    return archive.fetch(fromPos(high), high.chunk());
+    return archive.fetch(fromPos(high), high.chunk()) && pageTokens.fetch(pagesOf(high));
   }
 
   /** The lowest position that any window, open or still to come, can need. */
@@ -209,10 +224,10 @@ public final class Windows implements AutoCloseable {
       Mark.High high, Function<Slice, @Nullable Slice> imageIfInRange, RowMultiset multiset) {
     long step = isByKey(high.read()) ? 1 : 0;
     long[] weight = {1};
-    Function<Slice, Token> tokenOf = tokens(high);
+    Function<Slice, LongPredicate> tokenOf = tokens(high);
     WindowBuffer.Visitor visitor =
         (hash, txid, count, kept) -> {
-          boolean isUnseen = high.chunk().hasHash(hash) && !tokenOf.apply(kept).sees(txid);
+          boolean isUnseen = high.chunk().hasHash(hash) && !tokenOf.apply(kept).test(txid);
           Slice image = isUnseen ? imageIfInRange.apply(kept) : null;
           if (image != null) {
             multiset.add(hash, image, count * weight[0]);
@@ -226,18 +241,24 @@ public final class Windows implements AutoCloseable {
   public void close() {
     buckets.close();
     doubtful.close();
+    pageTokens.close();
     backlog.close();
     archive.close();
   }
 
-  /** Gives the token that a change is judged by. */
-  private Function<Slice, Token> tokens(Mark.High high) {
-    long scan = requireNonNull(open.get(high.read())).pagesOf();
-    if (scan == 0) {
-      return _ -> high.token();
+  /** Gives which transactions were seen by the token that a change is judged by. */
+  private Function<Slice, LongPredicate> tokens(Mark.High high) {
+    if (pagesOf(high) == 0) {
+      LongPredicate sees = high.token()::sees;
+      return _ -> sees;
     }
-    PageTokens pages = new PageTokens(requireNonNull(requireNonNull(open.get(scan)).stored()));
-    return located -> pages.at(ValueAxis.pageOf(located));
+    NavigableMap<Long, LongPredicate> reads =
+        pageTokens.byFirstPage(requireNonNull(requireNonNull(open.get(pagesOf(high))).stored()));
+    return located -> requireNonNull(reads.floorEntry(ValueAxis.pageOf(located))).getValue();
+  }
+
+  private long pagesOf(Mark.High high) {
+    return requireNonNull(open.get(high.read())).pagesOf();
   }
 
   private long fromPos(Mark.High high) {

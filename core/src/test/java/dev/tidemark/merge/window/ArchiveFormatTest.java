@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.merge.window.ArchiveFormat.Address;
 import dev.tidemark.merge.window.ArchiveFormat.IndexEntry;
+import dev.tidemark.model.mark.StoredScan.PagesRead;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.Image;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -21,6 +23,12 @@ class ArchiveFormatTest {
         (hash, txid, count, image) -> seen.addAll(List.of(hash, txid, count, image)));
 
     assertThat(seen).containsExactly(5L, 6L, -1L, Image.of(List.of("7")));
+  }
+
+  @Test
+  void savedTokensAreReadWhole() {
+    assertThat(ArchiveFormat.openTokens(HexFormat.of().parseHex("0105ac02021306035b009d")))
+        .containsExactly(new PagesRead(5, new Token(300, List.of(290L, 293L))));
   }
 
   @Test
