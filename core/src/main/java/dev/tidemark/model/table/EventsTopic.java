@@ -58,9 +58,11 @@ public record EventsTopic(
             /* keyPrecision= */ debeziumSchemas,
             /* truncateEvents= */ true,
             /* evolves= */ false);
+    Placement place = placement(own).withVersion(own.version(), own.baseSeq());
+    // A family's leaves can hold equal keys here just as in their own topic.
     return new Capture(
         table.shape(),
-        placement(own).withVersion(own.version(), own.baseSeq()),
+        own.family() ? place.inFamily(place.shards(), null) : place,
         settings,
         List.of());
   }

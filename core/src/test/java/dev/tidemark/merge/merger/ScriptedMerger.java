@@ -46,6 +46,8 @@ public final class ScriptedMerger extends MutedOutput {
   /** The records of events topics, each as its kind and its seq. */
   public final List<String> events = new ArrayList<>();
 
+  public final List<Lane> eventLanes = new ArrayList<>();
+
   Merger merger;
   long pos;
   private final Path spills;
@@ -186,6 +188,7 @@ public final class ScriptedMerger extends MutedOutput {
   @Override
   public void event(Lane lane, Change change, RecordFlags ending) {
     events.add(Op.of(change) + " " + change.seq());
+    eventLanes.add(lane);
   }
 
   @Override
