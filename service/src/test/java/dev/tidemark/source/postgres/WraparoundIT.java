@@ -8,6 +8,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Commit;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.TcpProxy;
 import java.io.IOException;
@@ -110,6 +111,68 @@ class WraparoundIT {
         System.arraycopy(older.getBytes(ISO_8859_1), 0, bytes, id.start(), older.length());
       }
     };
+  }
+
+  @Test
+  void aNewMembershipBesideAnAncientOneTakesNoRightAway() throws IOException {
+    try (PostgresServer server = PostgresServer.start("autovacuum = off");
+        TestDatabase database = new TestDatabase(server)) {
+      Administrator administrator = new Administrator(database);
+      String role = administrator.role();
+      administrator.setUp();
+      database.execute("GRANT pg_signal_backend TO " + role);
+      passHalfOfAllIds(database);
+      String rights = "SET ROLE %s; SELECT hash FROM @name@.rights()".formatted(role);
+      String hash = lastOf(database, rights);
+      String kept = "RESET ROLE; SELECT @name@.has_kept_rights(%s)".formatted(hash);
+
+      database.execute("RESET ROLE", "GRANT pg_monitor TO " + role);
+      database.execute("GRANT pg_read_server_files TO " + role);
+      assertThat(lastOf(database, kept)).isEqualTo("t");
+
+      database.execute("REVOKE pg_signal_backend FROM " + role);
+      assertThat(lastOf(database, kept)).isEqualTo("f");
+    }
+  }
+
+  /** The publications are made as the set-up and the triggers make them on PostgreSQL 14. */
+  @Test
+  void anAncientGroupServesANewTableUntilItIsTouched() throws IOException {
+    try (PostgresServer server = PostgresServer.start("autovacuum = off");
+        TestDatabase database = new TestDatabase(server)) {
+      new Administrator(database).setUp();
+      lastOf(database, "CREATE PUBLICATION @singles@group$64; CREATE TABLE t (id int)");
+      passHalfOfAllIds(database);
+      database.log();
+      database.execute(
+          Names.of(database.name)
+              .sql(
+                  """
+                  DO $$ BEGIN
+                    EXECUTE format('CREATE PUBLICATION @singles@%s$%s$alone FOR TABLE t', 't'::regclass::oid, pg_current_xact_id());
+                    ALTER PUBLICATION @singles@group$64 ADD TABLE t;
+                  END $$
+                  """));
+      String served = "SELECT count(*) FROM @name@.groups_of_singles()";
+
+      assertThat(lastOf(database, served)).isEqualTo("1");
+      lastOf(database, "ALTER PUBLICATION @singles@group$64 SET (publish_via_partition_root)");
+      assertThat(lastOf(database, served)).isEqualTo("0");
+    }
+  }
+
+  private static void passHalfOfAllIds(TestDatabase database) throws IOException {
+    database.execute("VACUUM FREEZE");
+    database.disconnect();
+    skipTo(database.server, (1L << 31) + (1 << 24));
+  }
+
+  private static String lastOf(TestDatabase database, String statements) {
+    String value = null;
+    for (String sql : statements.split(";", -1)) {
+      value = database.query(Names.of(database.name).sql(sql));
+    }
+    return value;
   }
 
   /** The next transaction gets this id. Whatever is to be read afterwards must be frozen. */

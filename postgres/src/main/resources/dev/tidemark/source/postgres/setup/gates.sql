@@ -43,8 +43,9 @@ BEGIN
   END IF;
 END $$;
 
--- The roles whose rights this one has, through the memberships of at least this age; all if it is null.
-CREATE OR REPLACE FUNCTION @name@.roles_of(holder oid, least_age int) RETURNS oid[]
+-- The roles whose rights this one has, but for the memberships that these transactions have written.
+DROP FUNCTION IF EXISTS @name@.roles_of(oid, int);
+CREATE OR REPLACE FUNCTION @name@.roles_of(holder oid, without xid[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
 SET jit = off SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 BEGIN
@@ -53,7 +54,7 @@ BEGIN
       SELECT holder
       UNION
       SELECT roleid FROM own JOIN pg_auth_members m ON member = id
-      WHERE pg_has_role(holder, roleid, 'USAGE') AND age(m.xmin) < least_age IS NOT TRUE)
+      WHERE pg_has_role(holder, roleid, 'USAGE') AND m.xmin = ANY (without) IS NOT TRUE)
     SELECT id FROM own ORDER BY id);
 END $$;
 
@@ -75,16 +76,20 @@ BEGIN
 END $$;
 
 -- Whether the role that had this hash, the caller or a former one of Tidemark's, has at most gained rights since.
+-- Old transaction ids have no order, so this tries its memberships without each set of their writers, the smallest first.
 CREATE OR REPLACE FUNCTION @name@.has_kept_rights(seen bigint) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   RETURN EXISTS (
-    SELECT FROM pg_roles r,
-      LATERAL (SELECT age(xmin) FROM pg_auth_members WHERE member = ANY ((SELECT @name@.roles_of(r.oid, NULL))::oid[])
-               UNION SELECT 2147483647) ages (least_age),
+    SELECT FROM pg_roles r, LATERAL (
+        WITH RECURSIVE writers (id) AS MATERIALIZED (
+          SELECT DISTINCT xmin::text FROM pg_auth_members WHERE member = ANY ((SELECT @name@.roles_of(r.oid, NULL))::oid[])),
+        sets (ids) AS (
+          SELECT '{}'::text[] UNION ALL SELECT ids || id FROM sets JOIN writers ON id > ALL (ids))
+        SELECT @name@.roles_of(r.oid, ids::xid[]) FROM sets LIMIT 1024) earlier (roles),
       unnest(ARRAY[false, pg_has_role(r.oid, 'pg_database_owner', 'USAGE')]) owner, unnest(ARRAY[false, rolsuper]) super
     WHERE r.oid IN (SELECT grantee FROM pg_proc p, aclexplode(proacl) WHERE p.oid = '@name@.rights'::regproc)
-      AND hashtext(concat(@name@.roles_of(r.oid, least_age), owner, super)) = seen >> 32);
+      AND hashtext(concat(roles, owner, super)) = seen >> 32);
 END $$;
 
 -- The hash under which a relay last compared the gates with the grants; zero at first.

@@ -69,16 +69,30 @@ LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET j
   LEFT JOIN (SELECT prpubid, array_agg(prrelid) AS members, array_agg(xmin) AS joined
              FROM pg_publication_rel GROUP BY prpubid) held ON prpubid = ours.oid $$;
 
--- The group of each single whose table has been in one for as long as in that, if nothing has touched the group since.
+-- Whether a stream from the slot can name a publication that transaction "made" created. Before 18,
+-- decoding fails at a change from before that. So the slot must need no older catalog.
+CREATE OR REPLACE FUNCTION @name@.precedes_slot(made xid8) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  -- age() is good for 2^31 transactions, and a restored dump brings another cluster's id.
+  RETURN NOT EXISTS (
+    SELECT FROM pg_replication_slots WHERE slot_name = '@name@' AND age(made::xid) <= age(catalog_xmin)
+      AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - made::text::bigint BETWEEN 0 AND 2147483647);
+END $$;
+
+-- The group of each single whose table has been in one for as long as in that, if nothing has touched the group since,
+-- or only before all that the slot can decode.
 CREATE OR REPLACE FUNCTION @name@.groups_of_singles() RETURNS TABLE (publication name, shared name)
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET enable_nestloop = off AS $$
   SELECT s.pubname, g.pubname
   FROM pg_publication g JOIN pg_roles o ON o.oid = g.pubowner JOIN pg_publication_rel r ON r.prpubid = g.oid
   JOIN pg_publication s ON s.xmin = r.xmin AND split_part(s.pubname, '$', 3) = r.prrelid::text
-  LEFT JOIN pg_publication founder ON founder.pubname || '$group' = g.pubname
+  LEFT JOIN pg_publication founder ON founder.pubname || '$group' = g.pubname,
+  greatest(pg_snapshot_xmax(pg_current_snapshot())::text::bigint + @name@.ahead(g.xmin), 2) touched
   WHERE g.pubname ^@ '@singles@' AND g.pubname LIKE '%$group%' AND (rolsuper OR rolname = current_user)
     AND g.pubinsert AND g.pubupdate AND g.pubdelete AND g.pubtruncate AND s.pubname NOT LIKE '%$group%'
-    AND coalesce(g.xmin = founder.xmin, age(g.xmin) >= age(r.xmin)) $$;
+    AND coalesce(g.xmin = founder.xmin,
+      @name@.precedes_slot(touched::text::xid8) OR touched <= substring(s.pubname FROM '^(?:[^$]+[$]){3}([0-9]{1,18})')::bigint) $$;
 
 -- The singles and groups that have the table. A restored dump can bring a second.
 CREATE OR REPLACE FUNCTION @name@.singles_of(relation oid) RETURNS name[]

@@ -3,17 +3,6 @@
 -- not wait for another. So there are spare publications, named with "$" and a number, and the relay
 -- reads them all. Nodes add to the main one, which a long migration therefore leaves free.
 
--- Whether a stream from the slot can name a publication that transaction "made" created. Before 18,
--- decoding fails at a change from before that. So the slot must need no older catalog.
-CREATE OR REPLACE FUNCTION @name@.precedes_slot(made xid8) RETURNS boolean
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  -- age() is good for 2^31 transactions, and a restored dump brings another cluster's id.
-  RETURN NOT EXISTS (
-    SELECT FROM pg_replication_slots WHERE slot_name = '@name@' AND age(made::xid) <= age(catalog_xmin)
-      AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - made::text::bigint BETWEEN 0 AND 2147483647);
-END $$;
-
 -- Whether the relay can name the spares. Those that were added beside an existing slot are left empty
 -- until they precede it. Once one has a table, that must have been so.
 --
