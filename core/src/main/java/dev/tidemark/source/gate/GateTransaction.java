@@ -135,6 +135,15 @@ final class GateTransaction {
     }
   }
 
+  /**
+   * A gate from before this transaction is that of a dropped table, whose id has come round again.
+   */
+  void wasBorn(long relation) {
+    if (!before.containsKey(relation) && touch(relation) != null) {
+      view.put(relation, null);
+    }
+  }
+
   void wasSelected(long relation) {
     selectedBefore.add(relation);
   }
@@ -275,7 +284,9 @@ final class GateTransaction {
       // Its rows are refused, and the coordinator will ask for its gate.
       return false;
     }
-    return view.former(table.name()).map(GateHistory::latest).isPresent()
+    // Only a gate of its own replaces the stored one of a dropped table with its id.
+    return before.getOrDefault(table.relation(), Optional.empty()).isPresent()
+        || view.former(table.name()).map(GateHistory::latest).isPresent()
         || (rules.excludesAny()
             ? occasion == Occasion.Logged.ARRIVAL || routed.getAsBoolean()
             : table.lacksGrant());

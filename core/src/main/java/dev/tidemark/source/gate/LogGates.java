@@ -332,6 +332,13 @@ public final class LogGates {
     }
   }
 
+  /** The table's arrival follows, and this transaction has made it. */
+  public void wasBorn(long relation) {
+    if (!skims) {
+      changes().wasBorn(relation);
+    }
+  }
+
   /** The table's arrival follows, but it had a selected name before that. */
   public void wasSelected(long relation) {
     changes().wasSelected(relation);

@@ -34,6 +34,32 @@ class NewTablesTest {
   }
 
   @Test
+  void aNewTableWithTheIdOfADroppedOneIsJudgedByItsOwnColumns() {
+    log.start(table(8, "depots 1:id 2:city"));
+    TableColumns fees = table(7, "fees 1:id 2:amount");
+
+    for (TableColumns table : List.of(COPY, fees)) {
+      log.gates.begin(log.pos + 1);
+      log.gates.wasBorn(table.relation());
+      log.create(table);
+    }
+
+    assertThat(log.write(COPY)).contains("s.backup has the column pan");
+    assertThat(log.write(fees)).isEqualTo("id amount");
+  }
+
+  @Test
+  void aNewTableKeepsItsGateWhenItArrivesAgainInItsFirstTransaction() {
+    log.gates.begin(log.pos + 1);
+    log.gates.wasBorn(8);
+    var _ = log.gates.define(COPY, Occasion.Logged.ARRIVAL);
+
+    log.gates.wasBorn(8);
+
+    assertThat(log.create(table(8, "moved 1:id 2:number")).refusal()).isNotNull();
+  }
+
+  @Test
   void aNewTableWithADeniedNameWaitsForASection() {
     assertThat(log.create(COPY).refusal()).contains("s.backup has the column pan");
     log.edit(COPY);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A role that may select single columns, and so may neither lock nor use ctid. */
@@ -80,6 +81,19 @@ class ColumnGrantsIT {
 
     assertThatThrownBy(read::join).hasMessageContaining("was rewritten");
     assertScansEveryRow();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT 1, false",
+    "ALTER TABLE t DROP note, false",
+    "GRANT SELECT (note) ON t TO @role, true"
+  })
+  void theDefaultOfANewColumnIsToldOnlyIfThatIsGrantedAtTheCommit(String next, boolean told) {
+    List<Event> events =
+        logOf("BEGIN", "ALTER TABLE t ADD note text DEFAULT 'secret'", next, "COMMIT");
+
+    assertThat(events.toString().contains("secret")).isEqualTo(told);
   }
 
   @ParameterizedTest

@@ -94,6 +94,13 @@ public record Attribute(
         null);
   }
 
+  /** As if the trigger had not told its value in older rows. */
+  public Attribute withoutInitial() {
+    return new Attribute(
+        name, type, typeId, modifier, base, domain, labels, nullable, bytewise, generated, inputs,
+        delimiter, filled, number, ungranted, recent, parts, fields, unsettled, written, null);
+  }
+
   /** For a recent one: whether older rows have a value in it that the trigger has not told. */
   public boolean hasUnknownValue() {
     return filled && initial == null;

@@ -74,6 +74,15 @@ public record Definition(
 
   /** The same table with each column changed, in a schema that Tidemark's role may use. */
   public Definition inUsableSchema(UnaryOperator<Attribute> change) {
+    return with(false, change);
+  }
+
+  /** The same table with each column changed. */
+  public Definition withEach(UnaryOperator<Attribute> change) {
+    return with(closed, change);
+  }
+
+  private Definition with(boolean shutOut, UnaryOperator<Attribute> change) {
     return new Definition(
         relation,
         schema,
@@ -84,7 +93,7 @@ public record Definition(
         logsGenerated,
         encoding,
         oddMoney,
-        false,
+        shutOut,
         parents,
         attachments,
         attributes.stream().map(change).toList(),

@@ -64,6 +64,13 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition, lo
     return isArrival() ? new DdlChange(relation, Cause.ATTACHED, definition, bytes) : this;
   }
 
+  /** The same, without the values that its new columns have in older rows. */
+  DdlChange withoutValues() {
+    return definition == null
+        ? this
+        : new DdlChange(relation, cause, definition.withEach(Attribute::withoutInitial), bytes);
+  }
+
   boolean isDrop() {
     return definition == null && cause != Cause.UNKNOWN;
   }

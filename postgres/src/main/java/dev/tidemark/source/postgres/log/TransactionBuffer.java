@@ -18,7 +18,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -130,6 +132,7 @@ final class TransactionBuffer implements AutoCloseable {
 
   void addAnnouncement(TriggerMessage announcement, Slice json, long txid) {
     addMemberships(announcement.memberships());
+    Objects.requireNonNullElse(announcement.born(), List.<Long>of()).forEach(gates::wasBorn);
     boolean delivered = announcement.cause() != DdlChange.Cause.GRANTS;
     for (DdlChange change : announcement.alterations()) {
       Passage passage = relations.announced(change, edits.remove(change.relation()));
@@ -341,7 +344,9 @@ final class TransactionBuffer implements AutoCloseable {
       case MARK -> listener.mark(requireNonNull(first));
       case ALTERATION -> {
         for (DdlChange alteration : TriggerMessage.parse(requireNonNull(first)).alterations()) {
-          (late.contains(alteration.relation()) ? alteration.late() : alteration)
+          DdlChange told = late.contains(alteration.relation()) ? alteration.late() : alteration;
+          // A new column's default is a value of every row, so it is refused with the changes.
+          (ungranted.containsKey(told.relation()) ? told.withoutValues() : told)
               .deliver(listener, passages.remove(), options);
           Definition now = alteration.definition();
           if (now != null && now.closed() && shutOut.contains(alteration.relation())) {

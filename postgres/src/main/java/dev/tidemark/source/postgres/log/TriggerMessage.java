@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param memberships a hash of those that gave Tidemark's role its rights; null before 0.8.0
  * @param unselectable the columns that have no grant, whatever their schema has; null before 0.8.0
  * @param contested in a message on grants, the tables whose grants another transaction is changing
+ * @param born the arriving tables that this transaction has made; null before 0.9.0
  */
 record TriggerMessage(
     long relation,
@@ -34,7 +35,8 @@ record TriggerMessage(
     @Nullable Map<Long, Long> bytes,
     @Nullable Integer memberships,
     @Nullable List<Integer> unselectable,
-    @Nullable Set<Long> contested) {
+    @Nullable Set<Long> contested,
+    @Nullable List<Long> born) {
 
   static TriggerMessage parse(Slice json) {
     return Payloads.parse(json, TriggerMessage.class);

@@ -102,6 +102,8 @@ BEGIN
       SELECT attnum FROM pg_attribute WHERE attrelid = relations[1] AND attnum > 0 AND NOT attisdropped
         AND NOT has_column_privilege((SELECT @name@.capture_role()), attrelid, attnum, 'SELECT')),
     'relations', relations::bigint[],
+    'born', ARRAY(SELECT id::bigint FROM unnest(relations) id
+                  WHERE CASE WHEN cause IN ('CREATED', 'ATTACHED', 'RENAMED') THEN @name@.created_here(id) END),
     'contested', CASE WHEN cause = 'GRANTS' THEN @name@.contested(relations)::bigint[] END,
     'attachments', CASE WHEN cause <> 'UNKNOWN' AND cardinality(relations) > 1 THEN @name@.attachments(relations) END,
     'bytes', (SELECT json_object_agg(oid, greatest(100 * pg_stat_get_live_tuples(oid), 8192 * (relpages::bigint
