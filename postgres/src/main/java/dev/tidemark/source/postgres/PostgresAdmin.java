@@ -16,7 +16,6 @@ import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.LongSnapshots;
 import dev.tidemark.source.postgres.setup.OtherHostsSlots;
 import dev.tidemark.source.postgres.setup.OtherTriggers;
-import dev.tidemark.source.postgres.setup.OwnersDump;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SetUpScript;
@@ -70,7 +69,6 @@ record PostgresAdmin(
       }
       problems.addAll(OtherTriggers.problems(database, names()));
       problems.addAll(StrayGrants.problems(database, names()));
-      OwnersDump.note(database, names()).ifPresent(problems::add);
       problems.addAll(LongSnapshots.notes(database, names(), options.included()));
       problems.addAll(standbys.problems(database));
       problems.addAll(FailoverCheck.of(database, connector.primary(), names()).problems(database));

@@ -50,21 +50,6 @@ class ServerChecksIT {
   }
 
   @Test
-  void notesBeforeAndAfterTheSetUpThatAPlainOwnersDumpNeedsAnOption() {
-    String owner = database.name + "_owner";
-    database.execute(
-        "CREATE ROLE %2$s; ALTER DATABASE %s OWNER TO %2$s".formatted(database.name, owner));
-
-    assertThat(database.source().admin().check().toString())
-        .contains("pg_dump", owner, "--exclude-table");
-    database.session();
-    assertThat(database.source().admin().check().toString()).contains("pg_dump");
-
-    database.execute("GRANT pg_read_all_data TO " + owner);
-    assertThat(database.source().admin().check()).isEmpty();
-  }
-
-  @Test
   void forecastsTheSnapshotOfALargeTableThatHasNoIndexAndCannotBeCopiedByPage() {
     database.execute(
         "CREATE TABLE heap (id int) WITH (autovacuum_enabled = off)",

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.source.SourceAdmin.Problem;
@@ -69,6 +70,32 @@ class StrayGrantsIT {
 
     assertThat(problems()).isEmpty();
     run("DROP ROLE @name@_app");
+  }
+
+  /** {@code pg_dump} locks and reads each table, and reads each sequence and large object. */
+  @Test
+  void theDatabasesOwnerMayReadAllThatADumpDoesButNotTheSecret() {
+    run("CREATE ROLE @name@_owner", "ALTER DATABASE " + database.name + " OWNER TO @name@_owner");
+    administrator.setUp();
+    assertThat(administrator.source().admin().check()).isEmpty();
+    run("SET ROLE @name@_owner");
+
+    run(
+        """
+        DO $$ DECLARE one record; BEGIN
+          FOR one IN SELECT oid::regclass AS name, relkind FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'S') LOOP
+            EXECUTE format(CASE one.relkind WHEN 'r' THEN 'LOCK %1$s IN ACCESS SHARE MODE; TABLE %1$s' ELSE 'TABLE %s' END, one.name);
+          END LOOP;
+          PERFORM lo_get(oid) FROM pg_largeobject_metadata;
+        END $$
+        """);
+
+    assertThatThrownBy(() -> run("TABLE @name@.tidemark_state"))
+        .hasMessageContaining("permission denied");
+    assertThat(
+            run(
+                "SELECT count(*) FROM pg_proc WHERE pronamespace = '@name@'::regnamespace AND has_function_privilege(oid, 'EXECUTE')"))
+        .isEqualTo("0");
   }
 
   @Test

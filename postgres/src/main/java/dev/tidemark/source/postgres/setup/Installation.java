@@ -168,7 +168,12 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
   private long version(Database database) {
     boolean trusted =
         database.test(
-            "SELECT has_schema_privilege(n.oid, 'USAGE') FROM pg_namespace n WHERE nspname = ? AND "
+            """
+            SELECT has_schema_privilege(n.oid, 'USAGE') AND NOT EXISTS (
+              SELECT FROM pg_proc f WHERE pronamespace = n.oid AND proname = 'version'
+                AND NOT has_function_privilege(f.oid, 'EXECUTE'))
+            FROM pg_namespace n WHERE nspname = ? AND
+            """
                 + VOUCHED,
             names.object());
     if (!trusted) {

@@ -11,9 +11,9 @@ import java.util.List;
  */
 public final class StrayGrants {
   /**
-   * A row for each grant to another than the owner, except for these. Everyone may read the large
-   * objects, or their {@code pg_dump} would fail. The extension keeps the grant that it comes with,
-   * and those to the administrators of pipelines.
+   * A row for each grant to another than the owner, except for these. For {@code pg_dump}, everyone
+   * may read the large objects, and the database's owner the tables and sequences. The extension
+   * keeps the grant that it comes with, and those to the administrators of pipelines.
    *
    * <p>{@code place} is "schema", "large object" or "extension". Tidemark makes the extension in
    * {@code pg_catalog}, so one in another schema is not {@code ours}.
@@ -51,6 +51,9 @@ public final class StrayGrants {
         aclexplode(nullif(acl, '{}'))
       WHERE grantee <> owner AND CASE place
         WHEN 'schema' THEN grantee <> (SELECT nspowner FROM pg_namespace WHERE nspname = '@name@')
+          AND NOT (grantee = 'pg_database_owner'::regrole AND CASE kind
+            WHEN 'SCHEMA' THEN privilege_type = 'USAGE'
+            ELSE privilege_type = 'SELECT' AND (SELECT relkind IN ('r', 'S') FROM pg_class WHERE oid = id) END)
         WHEN 'large object' THEN (grantee, privilege_type) <> (0, 'SELECT')
         ELSE grantee <> 'pg_read_server_files'::regrole AND NOT EXISTS (
           SELECT FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid

@@ -1,6 +1,13 @@
 SELECT @name@.revoke_strays(NULL);
 GRANT USAGE ON SCHEMA @name@ TO @role@;
 GRANT SELECT ON @name@.tidemark_state TO @role@;
+-- pg_dump reads every table and sequence, and the database's owner often makes the backups. The secret is in neither.
+GRANT USAGE ON SCHEMA @name@ TO pg_database_owner;
+DO $$
+BEGIN
+  EXECUTE (SELECT format('GRANT SELECT ON %s TO pg_database_owner', string_agg(oid::regclass::text, ', '))
+           FROM pg_class WHERE relnamespace = '@name@'::regnamespace AND relkind IN ('r', 'S'));
+END $$;
 GRANT SELECT, UPDATE ON SEQUENCE @name@.stamp_boot, @name@.stamp_pos TO @role@;
 GRANT EXECUTE ON FUNCTION @name@.version, @name@.guard, @name@.has_secret, @name@.accepted_guard,
   @name@.accept_guard, @name@.mark, @name@.probe, @name@.log_restart_point, @name@.describe, @name@.bytewise,

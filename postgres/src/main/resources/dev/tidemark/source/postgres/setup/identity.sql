@@ -6,7 +6,7 @@ BEGIN
     to_regrole(quote_ident((SELECT description FROM pg_description WHERE classoid = 'pg_proc'::regclass
                 AND objoid = to_regproc('@name@.capture_role') AND objsubid = 0)))::oid,
     (SELECT grantee FROM pg_namespace, aclexplode(nspacl) WITH ORDINALITY WHERE nspname = '@name@'
-     ORDER BY grantee IN (nspowner, 0), ordinality LIMIT 1));
+     ORDER BY grantee IN (nspowner, 0, 'pg_database_owner'::regrole), ordinality LIMIT 1));
 END $$;
 COMMENT ON FUNCTION @name@.capture_role IS @role_name@;
 

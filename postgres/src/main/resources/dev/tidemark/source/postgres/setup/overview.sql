@@ -7,6 +7,7 @@
 --     marks into the log, publish tables and describe them. For a large table with no primary key,
 --     one makes the extension pg_walinspect, to find the pages of its changes.
 --   A connection limit, so that no number of nodes can crowd the server.
+-- The database's owner may read that schema's tables and sequences, so that its pg_dump works.
 -- Other roles' grants on that schema, its objects and that extension are revoked, also those by default privileges.
 --
 -- EVENT TRIGGERS. They run as you, and add a few milliseconds to DDL. No trigger is put on your tables.

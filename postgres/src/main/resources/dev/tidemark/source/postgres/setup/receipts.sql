@@ -82,7 +82,8 @@ BEGIN
   IF to_regclass('@name@.tidemark_scratch_receipts') IS NULL THEN
     PERFORM @name@.run($sql$CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (
       pos bigint PRIMARY KEY, bound bigint) WITH (vacuum_truncate = false);
-      SELECT @name@.revoke_strays(ARRAY[to_regclass('@name@.tidemark_scratch_receipts')])$sql$);
+      SELECT @name@.revoke_strays(ARRAY[to_regclass('@name@.tidemark_scratch_receipts')]);
+      GRANT SELECT ON @name@.tidemark_scratch_receipts TO pg_database_owner$sql$);
   ELSIF NOT EXISTS (SELECT FROM pg_attribute
                     WHERE attrelid = to_regclass('@name@.tidemark_scratch_receipts') AND attname = 'bound') THEN
     -- Up to 0.7.0 there were no digests, and a row named the ledger.
