@@ -4,9 +4,15 @@ import static dev.tidemark.cli.GuardedKafka.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.config.Config;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.model.blob.Blob;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.testing.CommandResult;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +78,19 @@ class HostedKafkaIT extends OnGuardedKafka {
     operator.ok("status", "--wait-live=60");
     assertThat(kafka.setting("floors._checkpoints", "segment.bytes")).isEqualTo("52428800");
     assertThat(kafka.setting("floors._beats", "segment.ms")).isEqualTo("600000");
+  }
+
+  @Test
+  void blobsAreStoredThoughTheirTopicMayNotBeSynced() {
+    Blob blob = new Blob("0".repeat(64), 1);
+    try (Pipeline pipeline =
+        Pipeline.open(Config.parse(kafka.config("unsynced", postgres.url(name), NODE)))) {
+      pipeline.create();
+      pipeline
+          .blobs()
+          .store(new Blob.Piece(new TableName("public", "t"), blob, 0, Slice.utf8("x")));
+      assertThat(pipeline.blobs().missing(Set.of(blob))).isEmpty();
+    }
   }
 
   @Test

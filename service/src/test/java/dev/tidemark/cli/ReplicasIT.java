@@ -5,11 +5,14 @@ import static dev.tidemark.cli.GuardedKafka.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.ByHand;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
+import dev.tidemark.model.blob.Blob;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Files;
@@ -106,6 +109,20 @@ class ReplicasIT extends OnGuardedKafka {
     }
     assertDurable(topics);
     assertThat(kafka.end(table)).isOne();
+  }
+
+  @Test
+  void eachPieceOfABlobIsSyncedThoughItHasThreeReplicas() {
+    try (Pipeline pipeline = open(NODE)) {
+      pipeline.create();
+      Blob blob = new Blob("0".repeat(64), 1);
+      pipeline
+          .blobs()
+          .store(new Blob.Piece(new TableName("public", "t"), blob, 0, Slice.utf8("x")));
+    }
+
+    assertThat(kafka.replicas(name + "._blobs")).isEqualTo(3);
+    assertThat(kafka.setting(name + "._blobs", "flush.messages")).isEqualTo("1");
   }
 
   private Pipeline open(String user) {

@@ -77,6 +77,17 @@ record TopicPlans(
     return Wish.of(replicas, own, chosen);
   }
 
+  /**
+   * Blobs last as long as the records that refer to them, so they get the settings of early. No
+   * commit counts them, so a power loss would take them unseen unless each piece were synced.
+   */
+  Wish blobs(int replicas) {
+    Wish early = wish(Topic.EARLY, replicas);
+    Map<String, String> own = new HashMap<>(early.own());
+    own.put(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
+    return new Wish(own, early.chosen(), replicas);
+  }
+
   NewTopic topic(String name, int partitions, Wish wish) {
     return new NewTopic(name, partitions, (short) wish.replicas())
         .configs(policy.fit(wish, name, maker.get()));

@@ -161,7 +161,9 @@ final class TopicPolicy {
       }
       // Where the broker's own value is unsafe, the topic is better refused than made.
       ConfigEntry fallback = defaults.get(name);
-      if (fallback == null || !TopicSettings.isWeaker(fallback, value)) {
+      if (fallback == null
+          || !TopicSettings.common(wish.replicas()).containsKey(name)
+          || !TopicSettings.isWeaker(fallback, value)) {
         agreed.remove(name);
       }
     });

@@ -181,9 +181,8 @@ public final class Topics {
     makers.put(name, () -> create(name, partitions, settings));
   }
 
-  /** Blobs last as long as the records that refer to them, so they get the settings of early. */
   public void createBlobs() {
-    ensure(List.of(plans.topic(names.blobs(), 1, plans.wish(Topic.EARLY, layout().replicas()))));
+    ensure(List.of(plans.topic(names.blobs(), 1, plans.blobs(layout().replicas()))));
     makers.put(names.blobs(), this::createBlobs);
   }
 
