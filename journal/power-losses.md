@@ -39,3 +39,10 @@ None was timed.
 ## Cost
 
 A takeover looks at its partitions once more, which is about a quarter more requests. `new-epoch` on a running pipeline fences each shard once more, before it stops any.
+
+## In the simulator
+
+One seed in 17 has `PowerLosses`, beside faults that lose nothing. The output, its checkpoints and the catalog go back to one moment, and each journal and each partition of chunks to one of its own. In half of the losses the source crashes too, and its slot goes back below what it has noted.
+Unlike the restore of Kafka, it also strikes before the slot shows anything, where the shard must make the same records again. The oracle had demanded that a `debezium` sink be emptied after any loss of records that it had read. It now also accepts that the very record is back in its topic.
+
+It has no log of transactions, which `LostTransactionLogIT` covers on a real broker.

@@ -144,6 +144,12 @@ final class Database {
   /** What a tail last confirmed. It outlasts the log, but not the slot. */
   long confirmedByTail;
 
+  /** A crash can take the slot back to here, so the log is kept from here on. */
+  long savedSlot = Long.MAX_VALUE;
+
+  /** A confirmed position that the log itself tells of. It outlasts a slot's going back. */
+  long notedPos;
+
   long downUntil;
   int crashes;
   private final Map<Long, Integer> crashesByScan = new HashMap<>();

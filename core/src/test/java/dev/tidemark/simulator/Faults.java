@@ -43,7 +43,8 @@ final class Faults {
     RENAME_OR_REFUSE,
     RESTORE_KAFKA,
     REFUSE_WRITES,
-    TEAR_COMMITS
+    TEAR_COMMITS,
+    POWER_LOSS
   }
 
   private static final double SHARE_OF_KINDS = 0.25;
@@ -63,6 +64,25 @@ final class Faults {
   private static final Set<Kind> HIDE_MARKERS =
       Set.of(Kind.DELETE_TAIL, Kind.OUTPUT_GOES_BACK, Kind.REFUSE_WRITES);
 
+  /**
+   * These lose nothing, and so may meet a power loss. A second loss could change what a replay
+   * makes of log that Kafka has lost before it was confirmed, and nothing would show that.
+   */
+  private static final Set<Kind> LOSE_NOTHING =
+      Set.of(
+          Kind.KILL,
+          Kind.KILL_ALL,
+          Kind.PAUSE,
+          Kind.CUT_FROM_SOURCE,
+          Kind.CUT_FROM_KAFKA,
+          Kind.KAFKA_DOWN,
+          Kind.SOURCE_CRASH,
+          Kind.ALTER,
+          Kind.TRUNCATE,
+          Kind.RESNAPSHOT,
+          Kind.PAUSE_COPYING,
+          Kind.STRAY_READ);
+
   private final Simulation simulation;
   private final World world;
   private final Database database;
@@ -70,6 +90,7 @@ final class Faults {
   private final Excuses excuses;
   private final Host operator = new Host("operator");
   private final List<Kind> kinds = new ArrayList<>();
+  private final PowerLosses powerLosses;
   private final int meanGapMillis;
   private Database.Backup backup;
   private Runnable kafkaBackup;
@@ -83,9 +104,15 @@ final class Faults {
     excuses = broker.oracle.excuses;
     meanGapMillis = world.pick(List.of(150, 500, 1500));
     for (Kind kind : Kind.values()) {
-      if (world.chance(SHARE_OF_KINDS) || ALWAYS.contains(kind.name())) {
+      if (kind != Kind.POWER_LOSS
+          && (world.chance(SHARE_OF_KINDS) || ALWAYS.contains(kind.name()))) {
         kinds.add(kind);
       }
+    }
+    powerLosses = new PowerLosses(world, database, broker, () -> inject(Kind.KILL_ALL));
+    if (world.seed % 17 == 7 || ALWAYS.contains(Kind.POWER_LOSS.name())) {
+      kinds.retainAll(LOSE_NOTHING);
+      kinds.add(Kind.POWER_LOSS);
     }
 
     if (database.hasSecrets) {
@@ -155,6 +182,7 @@ final class Faults {
       case STRAY_READ -> withPlacement(this::strayRead);
       case RESTORE -> restore();
       case RESTORE_KAFKA -> restoreKafka();
+      case POWER_LOSS -> powerLosses.begin();
       case LOSE_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
         lose(shard, Lost.JOURNAL);

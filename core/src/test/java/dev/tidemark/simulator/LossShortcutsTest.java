@@ -44,6 +44,20 @@ class LossShortcutsTest {
         "doubted");
   }
 
+  @Test
+  void aJournalThatTheSlotCanSendAgainIsRepairedAsAGap() throws Exception {
+    assertCaught(
+        Simulation.class,
+        "a resend differs",
+        "follow/journal/Sequencer",
+        "lacksBatches(lineage)) {",
+        """
+        lacksBatches(lineage) && batch.from().compareTo(cursor) <= 0) {
+          listener.gap(0, cursor.pos());
+        } else if (lineage.epoch() == epoch && !begins && lacksBatches(lineage)) {\
+        """);
+  }
+
   private void assertCaught(Class<?> simulation, String words, String... edit) throws Exception {
     assertThat(new Planted(folder).breaksAPromise(simulation, List.of(edit), words)).isTrue();
   }

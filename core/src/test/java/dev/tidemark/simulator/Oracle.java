@@ -663,6 +663,8 @@ final class Oracle implements Judge {
     undone.forEach((id, last) ->
         require(
             emptiedSinks.hasTaken(last, Long.MAX_VALUE)
+                // A replay has made the lost records again.
+                || records(id).stream().map(Sent::row).anyMatch(last.row()::equals)
                 || records(id).stream()
                     .map(Sent::row)
                     .anyMatch(row -> row.op() == Op.TRUNCATE && row.seq() > last.row().seq()),

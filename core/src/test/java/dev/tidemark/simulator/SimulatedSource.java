@@ -109,6 +109,11 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
     }
 
     @Override
+    public long confirmedAtLeast() {
+      return Math.max(confirmedBefore, database.notedPos);
+    }
+
+    @Override
     public boolean predates(long seqBase) {
       return notedBase < seqBase;
     }
@@ -187,7 +192,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
       connection.check();
       database.confirmedByTail = pos > database.confirmed ? pos : database.confirmedByTail;
       database.confirmed = Math.max(database.confirmed, pos);
-      database.log.headMap(database.confirmed, true).clear();
+      database.log.headMap(Math.min(database.confirmed, database.savedSlot), true).clear();
     }
 
     @Override
