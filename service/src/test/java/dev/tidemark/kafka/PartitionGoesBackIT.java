@@ -15,6 +15,7 @@ import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
+import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
@@ -214,6 +215,23 @@ class PartitionGoesBackIT {
   }
 
   @Test
+  void aLostSchemaStopsTheShardHoweverManyMarkersAreLeft() {
+    Case one = new Case("described", "schemas").takeOver();
+    for (int seq = 1; seq <= 3; seq++) {
+      one.describe(seq);
+    }
+    copy(List.of(one));
+    one.describe(4);
+    putBack(List.of(one));
+
+    for (int takeovers = 0; takeovers < 2; takeovers++) {
+      assertThatThrownBy(one::takeOver)
+          .isInstanceOf(JournalLostException.class)
+          .hasMessageContaining("lost records of described.schemas");
+    }
+  }
+
+  @Test
   void aLossInADroppedTablesTopicConcernsTheNextOfThatName() {
     Case dropped = new Case("dropped", "public.t");
     dropped.takeOver().commitUpTo(1, 2);
@@ -383,6 +401,11 @@ class PartitionGoesBackIT {
           Fixtures.report(0, 1, 45, 0, 0, false, List.of(Samples.live(capture, lastSeq)));
       log.output().schema(new Lane(capture, 0, 0, last), lastSeq + 1, 45);
       commit(pipeline, log, 45);
+    }
+
+    void describe(long seq) {
+      log.output().schema(new Lane(Samples.capture(table, Format.JSON), 0), seq, 10 * seq);
+      commit(pipeline, log, 10 * seq);
     }
 
     void commitEarly(long seq) {

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The partition's end alone proves nothing, as one that has gone back in time may have been
  * filled again. But nothing is ever committed on top of a hole, so the saved offset then follows no
  * commit marker. Committed records beyond it show that the checkpoints have gone back instead, or
- * that a marker has come late.
+ * that a marker has come late. A coordinator can repeat a marker, though, and so fill a small hole.
+ * After an election, the scan therefore begins at the commit's last record, which no marker may
+ * have replaced.
  *
  * <p>Once offsets are deleted that no takeover has seen, nothing shows whether they filled a hole,
  * so they count as one if there has been an election. That includes the marker's own offset if a
@@ -41,7 +43,7 @@ public final class CommitScan implements Scan {
   CommitScan(Offsets.Next saved, Offsets.Next end) {
     this.saved = saved;
     this.end = end;
-    next = saved.offset() - 1;
+    next = saved.offset() - (saved.followsRecord() && !end.hasLeadersOf(saved) ? 2 : 1);
     wentBack = end.lacks(saved);
   }
 
@@ -70,10 +72,17 @@ public final class CommitScan implements Scan {
     next = offset;
   }
 
+  /** Whether a batch that ends here lies before the commit's marker, so that it may be skipped. */
+  public boolean isBeforeTheMarker(long offset) {
+    return offset < saved.offset() - 1;
+  }
+
   /** One of Tidemark's records, in a transaction. */
   public void record(long offset, long producerId) {
-    wentBack |= offset < saved.offset();
-    openProducers.add(producerId);
+    if (!isBeforeTheMarker(offset)) {
+      wentBack |= offset < saved.offset();
+      openProducers.add(producerId);
+    }
     next = offset + 1;
   }
 
@@ -84,7 +93,7 @@ public final class CommitScan implements Scan {
 
   @Override
   public void marker(long offset, long producerId, boolean commits) {
-    wentBack |= offset < saved.offset() && !commits;
+    wentBack |= isBeforeTheMarker(offset) || (offset < saved.offset() && !commits);
     if (openProducers.remove(producerId) && commits) {
       ahead = new Written(end.topicId(), saved.offset(), offset);
     }

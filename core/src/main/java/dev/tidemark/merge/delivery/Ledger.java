@@ -66,7 +66,7 @@ final class Ledger {
       if (written.offset() == written.end()) {
         next.computeIfPresent(to, (_, at) -> at.seenTo(written.end() + 1));
       } else {
-        next.put(to, written.committed());
+        next.put(to, written.committed().followingRecord());
       }
     });
     uncommitted.clear();

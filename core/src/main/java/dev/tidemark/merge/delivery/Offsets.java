@@ -17,7 +17,7 @@ import java.util.TreeMap;
  * <pre>
  * body      = partitions | partition* | backlog* | stray*
  * partition = sized topic | index | topic id: 4 | offset | seen - offset | flags: 1 | elections
- * flags     = 1 if released, plus 2 if expired
+ * flags     = 1 if released, plus 2 if expired, plus 4 if it follows a record
  * backlog   = sized topic | index | sized table | from | end | bytes | sized reason
  * stray     = sized empty topic | 0 | from | end
  * </pre>
@@ -32,6 +32,7 @@ public record Offsets(
   public static final int VERSION = 2;
   private static final int RELEASED = 1;
   private static final int EXPIRED = 2;
+  private static final int FOLLOWS_RECORD = 4;
   private static final Destination NOWHERE = new Destination("", 0);
 
   public Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlog> backlogs) {
@@ -48,23 +49,31 @@ public record Offsets(
    * @param isReleased whether all its lanes have retired since, so that its topic may be deleted
    * @param isExpired whether an owner has seen that all below the offset is deleted, so that no
    *     committed record is left to lose
+   * @param followsRecord whether the commit's last record is known to lie two offsets below
    * @param elections a count, from when this was right, that rises whenever the partition or that
    *     of the checkpoints gets a leader; zero if it is not known
    */
   public record Next(
-      int topicId, long offset, long seen, boolean isReleased, boolean isExpired, long elections) {
+      int topicId,
+      long offset,
+      long seen,
+      boolean isReleased,
+      boolean isExpired,
+      boolean followsRecord,
+      long elections) {
     static final Next START = new Next(0, 0);
 
     public Next(int topicId, long offset) {
-      this(topicId, offset, offset, false, false, 0);
+      this(topicId, offset, offset, false, false, false, 0);
     }
 
     Next seenTo(long end) {
-      return new Next(topicId, offset, Math.max(seen, end), isReleased, isExpired, elections);
+      return new Next(
+          topicId, offset, Math.max(seen, end), isReleased, isExpired, followsRecord, elections);
     }
 
     Next unseen() {
-      return new Next(topicId, offset, offset - 1, isReleased, isExpired, elections);
+      return new Next(topicId, offset, offset - 1, isReleased, isExpired, followsRecord, elections);
     }
 
     /** A partition of the same topic ends before this, however it is filled. */
@@ -73,15 +82,19 @@ public record Offsets(
     }
 
     Next released() {
-      return new Next(topicId, offset, seen, true, isExpired, elections);
+      return new Next(topicId, offset, seen, true, isExpired, followsRecord, elections);
     }
 
     Next expired() {
-      return new Next(topicId, offset, seen, isReleased, true, elections);
+      return new Next(topicId, offset, seen, isReleased, true, followsRecord, elections);
+    }
+
+    Next followingRecord() {
+      return new Next(topicId, offset, seen, isReleased, isExpired, true, elections);
     }
 
     public Next after(long count) {
-      return new Next(topicId, offset, seen, isReleased, isExpired, count);
+      return new Next(topicId, offset, seen, isReleased, isExpired, followsRecord, count);
     }
 
     /** Only a new leader can lack records that were acknowledged. */
@@ -116,7 +129,10 @@ public record Offsets(
       out.writeInt(at.topicId());
       out.writeVarLong(at.offset());
       out.writeVarLong(at.seen() - at.offset());
-      out.writeByte((at.isReleased() ? RELEASED : 0) | (at.isExpired() ? EXPIRED : 0));
+      out.writeByte(
+          (at.isReleased() ? RELEASED : 0)
+              | (at.isExpired() ? EXPIRED : 0)
+              | (at.followsRecord() ? FOLLOWS_RECORD : 0));
       out.writeVarLong(at.elections());
     });
     backlogs.forEach((track, backlog) -> {
@@ -152,6 +168,7 @@ public record Offsets(
               seen,
               (flags & RELEASED) != 0,
               (flags & EXPIRED) != 0,
+              (flags & FOLLOWS_RECORD) != 0,
               in.readVarLong()));
     }
     while (in.hasMore()) {

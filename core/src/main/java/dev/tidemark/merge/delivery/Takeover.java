@@ -57,6 +57,11 @@ public final class Takeover {
       return false;
     }
 
+    /** Whether the partition's records do no harm if they come twice, as those of schemas. */
+    default boolean takesRepeats(Destination destination) {
+      return false;
+    }
+
     /** A track's backlog comes before its new records, so it is the first to be left out. */
     default Optional<Backlog> undelivered(
         Track track, Backlog backlog, SortedMap<Long, Long> strays) {
@@ -163,6 +168,8 @@ public final class Takeover {
     scans.forEach((one, scan) -> {
       if (scan.wentBack()) {
         wentBack.add(one);
+      } else if (scan.ahead().isPresent() && partitions.takesRepeats(one)) {
+        goOnAfter(one, scan.ahead().get());
       } else {
         scan.ahead()
             .ifPresentOrElse(at -> ahead.put(one, at), () -> counted.put(one, scan.checked()));
@@ -215,10 +222,7 @@ public final class Takeover {
     if (!delivered.isEmpty() && !partitions.leaveOut(delivered)) {
       delivered.keySet().forEach(one -> topics.add(one.topic()));
     } else {
-      ahead.forEach((one, at) -> {
-        Offsets.Next end = requireNonNull(ends.get(one));
-        counted.put(one, at.in(end.topicId(), end.elections()).committed().seenTo(end.offset()));
-      });
+      ahead.forEach(this::goOnAfter);
       for (Track track : List.copyOf(backlogs.keySet())) {
         if (delivered.containsKey(track.to()) && !cut.contains(track)) {
           backlogs.computeIfPresent(
@@ -227,6 +231,11 @@ public final class Takeover {
       }
     }
     return topics;
+  }
+
+  private void goOnAfter(Destination one, Written committed) {
+    Offsets.Next end = requireNonNull(ends.get(one));
+    counted.put(one, committed.in(end.topicId(), end.elections()).committed().seenTo(end.offset()));
   }
 
   /** Nothing may follow a hole, and a fresh copy does not need what was parked before it. */

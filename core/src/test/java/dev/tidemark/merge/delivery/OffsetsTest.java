@@ -20,7 +20,7 @@ class OffsetsTest {
     Destination to = new Destination("t", 3);
     Offsets offsets =
         new Offsets(
-            new TreeMap<>(Map.of(to, new Offsets.Next(-1, 128, 130, true, false, 4))),
+            new TreeMap<>(Map.of(to, new Offsets.Next(-1, 128, 130, true, false, false, 4))),
             new TreeMap<>(Map.of(new Track(to, "a"), new Backlog(5, 7, 9, "n"))));
 
     assertThat(Offsets.decode(Slice.of(saved))).isEqualTo(offsets);
@@ -31,7 +31,7 @@ class OffsetsTest {
   void savedBytesOfAnExpiredPartitionKeepTheirMeaning() {
     byte[] saved =
         Envelope.seal(2, Slice.of(HexFormat.of().parseHex("0102740300000001" + "05000204")));
-    var expired = new Offsets.Next(1, 5, 5, false, true, 4);
+    var expired = new Offsets.Next(1, 5, 5, false, true, false, 4);
     Offsets offsets =
         new Offsets(new TreeMap<>(Map.of(new Destination("t", 3), expired)), new TreeMap<>());
 

@@ -148,11 +148,7 @@ class RefilledHoleTest {
   void aPartitionThatHadExpiredIsInDoubtAgainOnceItHasHadACommit() {
     kafka.deleteAll();
     runIdle();
-    Ledger ledger = new Ledger();
-    ledger.goOnFrom(kafka.saved.next(), Map.of());
-    kafka.log.addAll(List.of(Stored.RECORD, Stored.COMMIT));
-    ledger.note(TOPIC, new Written(1, 4, 5).in(1, kafka.elections));
-    kafka.save(new Offsets(ledger.close(), new TreeMap<>()));
+    commitOneRecord();
     runIdle();
     kafka.elections++;
     kafka.stayDownBeyondTheRetention();
@@ -267,6 +263,26 @@ class RefilledHoleTest {
   }
 
   @Test
+  void aHoleThatRepeatedMarkersHaveFilledIsFound() {
+    commitOneRecord();
+    kafka.log.set(4, Stored.COMMIT);
+    kafka.elections++;
+
+    assertThatThrownBy(this::runIdle).isInstanceOf(HoleException.class);
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  void aMarkerThatIsRepeatedAfterAnElectionIsNoHole() {
+    commitOneRecord();
+    kafka.log.add(Stored.COMMIT);
+    kafka.elections++;
+
+    assertThat(new Takeover(kafka, new Delivery<>(new NoOutlet(EARLY))).run(kafka.saved))
+        .isEqualTo(Findings.NONE);
+  }
+
+  @Test
   void aWriteThatIsAbortedAfterAnElectionWhichTheOwnerHasSeenIsNoHole() {
     kafka.elections++;
     runIdle();
@@ -306,6 +322,14 @@ class RefilledHoleTest {
     watch.step(20_000);
 
     assertThat(ledger.committed()).isEqualTo(committed);
+  }
+
+  private void commitOneRecord() {
+    Ledger ledger = new Ledger();
+    ledger.goOnFrom(kafka.saved.next(), Map.of());
+    kafka.log.addAll(List.of(Stored.RECORD, Stored.COMMIT));
+    ledger.note(TOPIC, new Written(1, 4, 5).in(1, kafka.elections));
+    kafka.save(new Offsets(ledger.close(), new TreeMap<>()));
   }
 
   /** The owner commits for ten seconds, with no record for the partition. */

@@ -135,6 +135,11 @@ record KafkaPartitions(
   }
 
   @Override
+  public boolean takesRepeats(Destination destination) {
+    return partition(destination).equals(outlet.partition(Topic.SCHEMAS));
+  }
+
+  @Override
   public Optional<Backlog> undelivered(Track track, Backlog backlog, SortedMap<Long, Long> strays) {
     try {
       return new ParkedLog<>(outlet, strays)

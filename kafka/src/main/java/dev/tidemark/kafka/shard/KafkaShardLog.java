@@ -203,6 +203,12 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public Findings takeOver(List<Placement> started) {
+    Findings findings = compare(started);
+    schemasWatch.requireNoHole(findings.holes());
+    return findings;
+  }
+
+  private Findings compare(List<Placement> started) {
     CheckpointScan checkpoints = recovered;
     recovered = new CheckpointScan(0);
     Optional<Checkpoints.Found> last = checkpoints.found();

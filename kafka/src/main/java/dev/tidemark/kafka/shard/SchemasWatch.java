@@ -1,6 +1,7 @@
 package dev.tidemark.kafka.shard;
 
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import java.time.Duration;
@@ -30,6 +31,13 @@ final class SchemasWatch {
   /** Looks at once. */
   void require(ShardLog.Extent wanted) {
     if (lacks(wanted)) {
+      throw loss();
+    }
+  }
+
+  /** A takeover checks this partition's end as it does a table's. */
+  void requireNoHole(Holes found) {
+    if (found.topics().contains(partition.topic())) {
       throw loss();
     }
   }

@@ -69,7 +69,7 @@ public final class StoredBatch {
   }
 
   private void show(CommitScan scan, List<Slice> ownHeaders) {
-    if (!batch.isTransactional()) {
+    if (!batch.isTransactional() || scan.isBeforeTheMarker(batch.lastOffset())) {
       scan.skip(batch.lastOffset());
       return;
     }

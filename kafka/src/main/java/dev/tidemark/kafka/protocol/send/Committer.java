@@ -113,7 +113,9 @@ public record Committer(
         TopicPartition partition, Outcome outcome, Map<Destination, Written> written) {
       if (bookkeeping.all().contains(partition)) {
         outcome.orThrow();
-      } else {
+      }
+      // Schemas are counted as output is, as nothing else shows that their last ones are lost.
+      if (!bookkeeping.last().contains(partition)) {
         Destination to = Destinations.of(partition);
         written.compute(to, (_, _) -> outcome.written());
         rest.add(to, outcome.rest());
