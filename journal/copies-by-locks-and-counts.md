@@ -17,20 +17,31 @@ whatever the rule failed to understand counted as harmless. The rule is now the 
 | **For `LIKE`: a lock, and every column with its type (chosen)** | `LIKE` reads nothing, so counts say nothing. |
 | Turning parallel plans off, so that counts are always whole | It would slow the application's own large queries. |
 
-The text has one use left, which can only rule `LIKE` out: it shows a `CREATE TABLE`, and the letters `like` are nowhere in it. That spares plain tables a read of `pg_locks`, and keeps `pets (id, name, owner REFERENCES users)` flowing beside an excluded `users (id, name)`.
+## What a second tester changed
+
+The first version used the text only to rule `LIKE` out. Where counts prove nothing, it tied every locked table, or for a query with no rows each that shared a column name. An independent tester (a model) showed that to err both ways, where 0.8.0 had not:
+
+| table | did | why |
+|---|---|---|
+| `SELECT pan AS p FROM cards WITH NO DATA`, filled later | It leaked. | Nothing was read, and no name was shared. |
+| Any from a query, beside an event trigger that logs DDL to an excluded table | It was held back. | An insert fetches blocks, and so passed for a read. |
+| A rebuilt table of over 8 MB, after a tool had read its excluded table of versions | It was held back. | A parallel plan was possible. |
+
+The server records nothing that tells these apart, so the text got a second use of the same kind. It is not split or matched against a grammar. A locked table that was not read is cleared if its name is nowhere in the text, and if no text is to be had, nothing is cleared.
+A table that a function has only written to counts if it lost or changed rows, and the copy has most of its columns.
 
 ## Where counts prove nothing
 
-- Parallel workers count for themselves, and a parallel `UNION ALL` gives whole tables to them. So every lock counts once the locked tables together reach `min_parallel_table_scan_size`, or a setting forces workers.
-- `track_counts` is off.
-- The query read a temporary table, which the transaction may have filled by `INSERT`.
-- The query gave no rows, as under `WITH NO DATA`. A locked table then counts if the copy has a column name of its that no table which was read has.
-
-The first costs honest tables: a migration that reads an excluded table of versions, and then makes a table from a large one by a query, has that table held back until `include` names it. Its rows were a gap in any case.
+| case | what counts |
+|---|---|
+| Parallel workers count for themselves, and a parallel `UNION ALL` gives whole tables to them. They are possible once the locked tables together reach `min_parallel_table_scan_size`, or if a setting forces them. | Each locked table that the text may name |
+| The query gave no rows. | The same |
+| `track_counts` is off. | Each locked table |
+| The query read a temporary table to which the transaction has written since its birth. | The same |
 
 ## Notes
 
-A note still bears the copy's name, as a dump changes ids. But it follows every rename, and nothing about the original ends it. A temporary table's note is its id in a setting of the session.
+A note still bears the copy's name, as a dump changes ids. But it follows every rename, and nothing about the original ends it. A copy under an excluded name gets one too. The upgrade drops those that had lapsed under 0.8.0, if their tables are captured. A temporary table's note is its id in a setting of the session.
 
 A trigger's function is text to the server too, so there the name must still be looked for. It is matched as words, with no grammar. Only a table to which the trigger's maker may insert is tied.
 
@@ -52,7 +63,9 @@ On PostgreSQL 18, on a machine with a load of 60 to 70, so the figures are rough
 ## What remains
 
 - A temporary table with its own columns that an earlier transaction filled is the application's copy, like any such table. `RESET ALL` forgets a session's notes.
-- A query on small tables can get workers if its cost is high. A table that only they read is missed if the statement names it, or the transaction had locked it before.
+- A query on small tables can get workers if its cost is high. A table that only they read is then missed.
 - A function that only workers run takes its locks in those workers.
+- Values that reach a query through a variable, or through a cursor that has read them before, are the application's copy.
+- An honest table is held back if its query deletes rows that an excluded table refers to, as the foreign key reads that. So is one made `LIKE` a view that uses an excluded table at all.
 
 **Test.** `WorkingCopiesIT`.

@@ -142,6 +142,23 @@ class InstallationUpgradeIT {
         .contains("public.backup seems to be a working copy of public.cards");
   }
 
+  @Test
+  void aWorkingCopyThatAnEarlierReleaseLetThroughGoesOn() throws IOException {
+    install("0.8.0", administrator.role());
+    run(
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + administrator.role(),
+        "SELECT @name@.select_tables('{*}', '{public.cards}')",
+        "CREATE TABLE cards AS SELECT 1 AS id",
+        "CREATE TABLE sales (LIKE cards) PARTITION BY LIST (id)",
+        "SELECT @name@.select_tables('{*}', '{}')",
+        "CREATE TABLE sales_1 PARTITION OF sales FOR VALUES IN (1)");
+
+    administrator.setUp();
+    run("CREATE TABLE sales_2 PARTITION OF sales FOR VALUES IN (2)");
+
+    assertThat(run("SELECT @name@.published('sales_2'::regclass)")).isEqualTo("t");
+  }
+
   /** The guard of 0.6.0 counted fewer triggers, so this release's is another number. */
   @Test
   void theLogOfTheLastReleaseStaysReadableWithItsNewTables() throws IOException {

@@ -108,6 +108,12 @@ class WorkingCopiesIT {
           cards  | CREATE TEMP TABLE t (p text); INSERT INTO t SELECT pan FROM cards; CREATE TABLE shadow AS TABLE t
           cards  | CREATE TABLE backup AS TABLE cards # ALTER TABLE backup RENAME TO shadow
           cards  | CREATE TABLE backup AS TABLE cards # DROP TABLE cards # ALTER TABLE backup RENAME TO shadow
+          cards  | CREATE TABLE shadow AS SELECT pan AS p FROM cards WITH NO DATA
+          cards  | SELECT count(*) FROM cards; SELECT to_jsonb(c) AS doc INTO shadow FROM cards c LIMIT 0
+          cards  | CREATE TABLE shadow AS TABLE orders UNION ALL SELECT * FROM cards WHERE false
+          cards  | CREATE FUNCTION f() RETURNS SETOF cards LANGUAGE sql AS 'DELETE FROM cards RETURNING *' # CREATE TABLE shadow AS SELECT * FROM f()
+          cards  | CREATE TEMP TABLE t (); CREATE FUNCTION f(text) RETURNS text LANGUAGE plpgsql AS 'BEGIN CREATE TEMP TABLE IF NOT EXISTS t AS SELECT 1; RETURN $1; END' # CREATE TABLE shadow AS SELECT f(max(pan)) FROM cards
+          cards  | CREATE FUNCTION f() RETURNS void LANGUAGE sql AS 'CREATE TABLE shadow (LIKE cards)' # DO $$ BEGIN PERFORM f() /* create a table */; END $$
           closed | CREATE TABLE shadow AS TABLE closed # DROP TABLE closed # CREATE TABLE closed (id int)
           closed | CREATE TABLE shadow (LIKE closed)
           closed | CREATE TABLE shadow (LIKE closed) # DROP TABLE closed
@@ -134,6 +140,27 @@ class WorkingCopiesIT {
     database.execute("CREATE TABLE shadow AS TABLE t");
 
     assertHeldBackFor("public.shadow", "pg_temp_");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE TABLE staged AS TABLE cards, true",
+    "CREATE TABLE stage AS TABLE cards; CREATE TABLE staged AS TABLE stage, true",
+    "CREATE TABLE backup AS TABLE cards; ALTER TABLE backup RENAME TO staged, true",
+    "CREATE TABLE stage AS SELECT 1 AS id; CREATE TABLE staged AS TABLE stage, false"
+  })
+  void aTableThatLeavesAnExcludedNameStaysOutIfItIsACopyOfAnother(String commands, boolean held) {
+    database.execute(
+        "SELECT tidemark_%s.select_tables('{*}', '{public.cards, public.stage*}')"
+            .formatted(database.name),
+        "INSERT INTO cards VALUES (1, 'secret')");
+
+    database.execute(commands, "ALTER TABLE staged RENAME TO shadow");
+
+    assertThat(
+            database.query(
+                "SELECT count(*) = 0 FROM pg_publication_tables WHERE tablename = 'shadow'"))
+        .isEqualTo(held ? "t" : "f");
   }
 
   @Test
@@ -283,6 +310,11 @@ class WorkingCopiesIT {
         "CREATE TABLE gift_cards (LIKE cards) # DROP TABLE gift_cards # CREATE TABLE gift_cards (LIKE orders)",
         "CREATE TABLE gift_cards (LIKE closed)",
         "SELECT count(*) FROM cards; CREATE TABLE gift_cards AS SELECT 1 AS id",
+        "SELECT count(*) FROM cards; CREATE TABLE gift_cards (LIKE orders)",
+        "CREATE UNIQUE INDEX ON cards (id) # CREATE TABLE gift_cards (id int REFERENCES cards (id), pan text, likes int)",
+        "SET min_parallel_table_scan_size = 0; SELECT count(*) FROM cards; CREATE TABLE gift_cards AS SELECT 1 AS id",
+        "SELECT count(*) FROM cards; CREATE TEMP TABLE t AS SELECT 1 AS id; CREATE TABLE gift_cards AS TABLE t",
+        "CREATE FUNCTION audit() RETURNS int LANGUAGE sql AS 'INSERT INTO cards VALUES (2) RETURNING 1' # CREATE TABLE gift_cards AS SELECT audit() AS id, '' AS pan",
         "CREATE UNIQUE INDEX ON cards (id) # CREATE TABLE gift_cards (id int REFERENCES cards (id), pan text)",
         "CREATE TEMP TABLE t AS TABLE cards # CREATE TEMP TABLE u AS SELECT 1 AS id # CREATE TABLE gift_cards AS TABLE u",
         "CREATE INDEX ON orders (id) # CREATE TABLE gift_cards AS SELECT * FROM orders WHERE id = 1",

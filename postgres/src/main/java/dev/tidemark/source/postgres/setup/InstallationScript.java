@@ -54,6 +54,7 @@ final class InstallationScript {
           "selection.sql",
           "copies.sql",
           "lineage.sql",
+          "fillers.sql",
           "partitions.sql",
           "changes.sql",
           "moves.sql",

@@ -5,6 +5,17 @@
 -- A note is the comment of an empty function, as that survives a crash and is in no publication. A dump changes
 -- ids, so it bears the copy's name, and follows each rename. The originals' names, in "of", are for the operator.
 
+-- Under 0.8.0 a note could lapse. One whose table has been captured since must not count again.
+DO $$
+BEGIN
+  IF to_regproc('@name@.tables_read') IS NOT NULL THEN
+    PERFORM @name@.note_copy(nspname, relname, NULL)
+    FROM @name@.copy_notes() JOIN pg_namespace n ON nspname = (note ->> 'schema')::name
+      JOIN pg_class c ON relnamespace = n.oid AND relname = (note ->> 'table')::name
+    WHERE @name@.held_for(c.oid) IS NULL AND @name@.followed(@name@.family(ARRAY[c.oid])) <> '{}';
+  END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION @name@.note_name(nspname name, relname name) RETURNS name
 LANGUAGE sql IMMUTABLE AS $$ SELECT @note_name@ $$;
 
@@ -41,7 +52,7 @@ BEGIN
     PERFORM @name@.run(statement, true);
   END;
 EXCEPTION WHEN OTHERS THEN
-  IF originals IS NOT NULL THEN
+  IF originals IS NOT NULL AND NOT EXISTS (SELECT FROM @name@.patterns('exclude') WHERE nspname || '.' || relname LIKE as_like) THEN
     RAISE object_in_use USING HINT = 'Add it to source.exclude.', MESSAGE = format(
       'Tidemark must note that %I.%I is a copy of a table that it leaves out, but that gave an error: %s',
       nspname, relname, SQLERRM);
@@ -116,16 +127,18 @@ BEGIN
       SELECT FROM @name@.patterns('exclude') WHERE tied.nspname || '.' || tied.relname LIKE as_like)));
 END $$;
 
--- Adds to a table's note. False if the original's rows may come out, or if the copy's cannot.
+-- Adds to a table's note. False if the original's rows may come out, or if the copy's cannot. An excluded copy
+-- may be renamed later. Tables that one pattern excludes can be built from each other, and then be swapped in.
 CREATE OR REPLACE FUNCTION @name@.tie_copy(copy oid, original oid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-  originals CONSTANT jsonb := @name@.as_original(original);
+  originals CONSTANT jsonb := CASE WHEN @name@.closest(copy, 'exclude') = @name@.closest(original, 'exclude')
+                                   THEN @name@.held_for(original) ELSE @name@.as_original(original) END;
 BEGIN
   -- A later grant is someone's decision, unlike the default privileges.
   PERFORM @name@.note_copy(nspname, relname, coalesce(@name@.noted_originals(nspname, relname), '[]') || originals)
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE c.oid = copy AND originals IS NOT NULL AND NOT @name@.listed(copy, 'exclude')
+  WHERE c.oid = copy AND originals IS NOT NULL
     AND (has_any_column_privilege(@name@.capture_role(), copy, 'SELECT') OR EXISTS (
       SELECT FROM jsonb_array_elements(originals) one WHERE (one -> 'closed')::boolean IS NOT TRUE));
   RETURN FOUND;
@@ -158,8 +171,11 @@ BEGIN
         THEN jsonb_build_array(old.entry)
       WHEN old.new_name <> old.relname AND strpos('_' || old.new_name || '_', '_' || old.relname || '_') > 0
         THEN jsonb_build_array(old.entry || '{"if_replaced": true}') END;
-    -- The patterns see to one that takes an excluded name.
-    kept := CASE WHEN NOT old.new_schema || '.' || old.new_name LIKE ANY (excluded) THEN kept END;
+    -- The patterns see to an excluded table that stays so, and to a copy that takes its original's excluded name.
+    IF old.new_schema || '.' || old.new_name LIKE ANY (excluded) AND (old.originals IS NULL
+       OR kept @> jsonb_build_array(jsonb_build_object('schema', old.new_schema, 'table', old.new_name))) THEN
+      kept := NULL;
+    END IF;
     PERFORM @name@.note_copy(old.nspname, old.relname, NULL) WHERE old.originals IS NOT NULL;
     PERFORM @name@.note_copy(old.new_schema, old.new_name, kept)
     WHERE kept IS NOT NULL OR @name@.noted_originals(old.new_schema, old.new_name) IS NOT NULL;

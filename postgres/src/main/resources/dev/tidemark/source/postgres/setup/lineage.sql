@@ -28,16 +28,50 @@ BEGIN
   FROM unnest(@name@.queried()) id;
 END $$;
 
--- False if a query on these tables may have read some of them unseen, as its parallel workers count for themselves.
-CREATE OR REPLACE FUNCTION @name@.counts_every_read(relations oid[]) RETURNS boolean
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+-- Whether a query on these tables may have had parallel workers, which count their reads for themselves.
+CREATE OR REPLACE FUNCTION @name@.may_have_had_workers(relations oid[]) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT current_setting('max_parallel_workers_per_gather') <> '0' AND (
+    coalesce(current_setting('debug_parallel_query', true), current_setting('force_parallel_mode', true)) <> 'off'
+    OR NOT current_setting('parallel_leader_participation')::boolean
+    OR (SELECT sum(pg_relation_size(id)) FROM unnest(relations) id)
+      >= pg_size_bytes(current_setting('min_parallel_table_scan_size'))) $$;
+
+-- A word that changes whenever this session adds to a table's values.
+CREATE OR REPLACE FUNCTION @name@.write_count(relation oid) RETURNS text LANGUAGE sql AS $$
+  SELECT relation || ':' || pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) $$;
+
+-- Whether this transaction may have written to a temporary table, other than by the query that made it.
+CREATE OR REPLACE FUNCTION @name@.may_have_filled(relation oid) RETURNS boolean LANGUAGE sql AS $$
+  SELECT @name@.write_count(relation) <> ALL (
+    string_to_array(concat(relation, ':0', current_setting('@name@.write_counts', true)), ' ')) $$;
+
+-- The text in lower case, with one blank around each of its words and no other signs.
+CREATE OR REPLACE FUNCTION @name@.words(source text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
+  SELECT regexp_replace(lower(' ' || source || ' ' COLLATE "C"), '([[:space:]]|(?!_)[[:punct:]])+', ' ', 'g') $$;
+
+-- A text in lower case that has the command, perhaps among others. Null if there is none, as in a function of plain
+-- SQL. It is never taken apart: it only shows what the command cannot have, as those letters are nowhere in it.
+-- "stack" is the event trigger's context, whose first line is its own. A function's command begins in the second.
+CREATE OR REPLACE FUNCTION @name@.command_text(stack text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  caller CONSTANT text := lower(split_part(stack, E'\n', 2) COLLATE "C");
+  command CONSTANT text := lower(CASE caller WHEN '' THEN current_query() ELSE stack END COLLATE "C");
 BEGIN
-  RETURN current_setting('track_counts')::boolean AND (
-    current_setting('max_parallel_workers_per_gather') = '0'
-    OR coalesce(current_setting('debug_parallel_query', true), current_setting('force_parallel_mode', true)) = 'off'
-      AND current_setting('parallel_leader_participation')::boolean
-      AND (SELECT sum(pg_relation_size(id)) FROM unnest(relations) id)
-        < pg_size_bytes(current_setting('min_parallel_table_scan_size')));
+  RETURN CASE WHEN coalesce(nullif(caller, ''), command) LIKE ANY ('{%create %table%, %select %into %}') THEN command END;
+END $$;
+
+-- These relations, and all below them, but for those that the command cannot have named.
+CREATE OR REPLACE FUNCTION @name@.may_be_named(relations oid[], stack text) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  command CONSTANT text := @name@.command_text(stack);
+  words CONSTANT text := @name@.words(command);
+BEGIN
+  -- A prepared query or an escape can stand for any name. A long or foreign name has other spellings.
+  RETURN @name@.family(ARRAY(
+    SELECT oid FROM pg_class WHERE oid = ANY (relations) AND (
+      command IS NULL OR strpos(words, ' as execute ') > 0 OR strpos(command, 'u&"') > 0
+      OR relname !~ '^[[:ascii:]]{1,59}$' OR strpos(words, @name@.words(relname)) > 0)));
 END $$;
 
 -- The share of the original's column names that the copy has.
@@ -48,54 +82,61 @@ BEGIN
           FROM pg_attribute a WHERE attrelid = original AND attnum > 0 AND NOT attisdropped);
 END $$;
 
--- The tables that a query may have made this one from.
-CREATE OR REPLACE FUNCTION @name@.sources_of_query(copy oid) RETURNS oid[]
+-- Of the tables whose rows must not come out, those that a query may have made this one from.
+CREATE OR REPLACE FUNCTION @name@.sources_of_query(copy oid, stack text) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   locked CONSTANT oid[] := array_remove(@name@.queried(), copy);
-  sources oid[] := ARRAY(
+  -- Nobody has withheld a table that is merely outside source.include, so a report on it is no copy.
+  withheld CONSTANT oid[] := ARRAY(
+    SELECT id FROM unnest(locked) id, @name@.as_original(id) originals WHERE CASE WHEN originals IS NOT NULL THEN
+      NOT originals @> '[{"closed": true}]' OR @name@.listed(id, 'include') OR @name@.overlap(copy, id) > 0.5 END);
+  used oid[];
+  named oid[];
+  read oid[];
+  uncounted boolean;
+BEGIN
+  IF withheld = '{}' THEN
+    RETURN withheld;
+  END IF;
+  used := ARRAY(
     SELECT split_part(word, ':', 1)::oid FROM (
       SELECT @name@.read_count(id) FROM unnest(locked) id
       EXCEPT SELECT string_to_table(current_setting('@name@.read_counts', true), ' ')) changed (word));
-BEGIN
-  -- A query that runs this one by a function must not go by these counts.
-  PERFORM set_config('@name@.read_counts', '', true);
-  -- The transaction may have filled a temporary table from any of them.
-  IF @name@.counts_every_read(locked) IS NOT TRUE
-     OR EXISTS (SELECT FROM pg_class WHERE oid = ANY (sources) AND relpersistence = 't') THEN
-    sources := locked;
-  ELSIF pg_relation_size(copy) = 0 THEN
-    -- As under WITH NO DATA, it may have taken only a definition.
-    sources := sources || ARRAY(
-      SELECT DISTINCT attrelid FROM pg_attribute WHERE attrelid = ANY (locked) AND attnum > 0 AND attname = ANY (ARRAY(
-        SELECT attname FROM pg_attribute WHERE attrelid = copy
-        EXCEPT SELECT attname FROM pg_attribute WHERE attrelid = ANY (sources))));
+  IF NOT current_setting('track_counts')::boolean
+     OR EXISTS (SELECT FROM pg_class WHERE oid = ANY (used) AND relpersistence = 't' AND @name@.may_have_filled(oid)) THEN
+    RETURN withheld;
   END IF;
-  -- Nobody has withheld a table that is merely outside source.include, so a report on it is no copy.
-  RETURN ARRAY(SELECT id FROM unnest(sources) id WHERE NOT @name@.as_original(id) @> '[{"closed": true}]'
-    OR @name@.listed(id, 'include') OR @name@.overlap(copy, id) > 0.5);
+  named := @name@.may_be_named(locked, stack);
+  read := @name@.locked_as('{AccessShareLock, RowShareLock}');
+  -- A query that gave no rows may have taken a definition.
+  uncounted := pg_relation_size(copy) = 0 OR @name@.may_have_had_workers(locked);
+  RETURN ARRAY(
+    SELECT id FROM unnest(withheld) id WHERE CASE
+      WHEN id <> ALL (used) THEN id = ANY (named) AND uncounted
+      WHEN id = ANY (named || read) THEN true
+      -- A function has only written to it, as an audit does. RETURNING could have given it rows.
+      ELSE @name@.overlap(copy, id) > 0.5
+        AND pg_stat_get_xact_tuples_deleted(id) + pg_stat_get_xact_tuples_updated(id) > 0 END);
 END $$;
 
--- The tables that this one may have been made LIKE: it has each of their columns, with its type.
-CREATE OR REPLACE FUNCTION @name@.sources_of_like(copy oid) RETURNS oid[]
+-- The same for LIKE, which gives the copy each column with its type. It leaves the lock that a foreign key does.
+CREATE OR REPLACE FUNCTION @name@.sources_of_like(copy oid, stack text) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-  locked CONSTANT oid[] := array_remove(@name@.locked_as('{AccessShareLock}'), copy);
+  command CONSTANT text := @name@.command_text(stack);
+  sources oid[];
 BEGIN
-  RETURN ARRAY(
-    SELECT attrelid FROM pg_attribute WHERE attrelid = ANY (locked) AND attnum > 0 AND NOT attisdropped GROUP BY attrelid
-    HAVING bool_and((attname, atttypid) IN (SELECT attname, atttypid FROM pg_attribute WHERE attrelid = copy)));
-END $$;
-
--- LIKE leaves the same lock as a foreign key or an earlier query. But no command has it without that keyword,
--- so a text that has CREATE TABLE and lacks the keyword rules it out. "stack" is the event trigger's context.
-CREATE OR REPLACE FUNCTION @name@.may_have_like(stack text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  -- The stack's first line is the trigger's own. A function's command is in the others, if anywhere.
-  command CONSTANT text COLLATE "C" :=
-    lower(CASE WHEN strpos(stack, E'\n') > 0 THEN stack ELSE concat(current_query()) END COLLATE "C");
-BEGIN
-  RETURN command NOT LIKE '%create %table%' OR strpos(command, 'like') > 0;
+  IF (CASE WHEN strpos(command, 'like') = 0 THEN true ELSE command !~ E'\\mlike\\M' END) THEN
+    RETURN '{}';
+  END IF;
+  sources := array_remove(@name@.locked_as('{AccessShareLock}'), copy);
+  sources := ARRAY(
+    SELECT attrelid FROM pg_attribute WHERE attrelid = ANY (sources) AND attnum > 0 AND NOT attisdropped GROUP BY attrelid
+    HAVING CASE WHEN bool_and((attname, atttypid) IN (SELECT attname, atttypid FROM pg_attribute WHERE attrelid = copy))
+                THEN @name@.as_original(attrelid) IS NOT NULL END);
+  RETURN CASE sources WHEN '{}' THEN sources
+    ELSE ARRAY(SELECT unnest(sources) INTERSECT SELECT unnest(@name@.may_be_named(sources, stack))) END;
 END $$;
 
 -- An empty table is a template to whatever is not named after it.
@@ -109,12 +150,11 @@ CREATE OR REPLACE FUNCTION @name@.is_template(original oid, copy oid) RETURNS bo
 CREATE OR REPLACE FUNCTION @name@.originals_of(copy oid, by_query boolean, stack text) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-  sources CONSTANT oid[] := CASE WHEN by_query THEN @name@.sources_of_query(copy)
-                                 WHEN @name@.may_have_like(stack) THEN @name@.sources_of_like(copy) END;
+  sources CONSTANT oid[] :=
+    CASE WHEN by_query THEN @name@.sources_of_query(copy, stack) ELSE @name@.sources_of_like(copy, stack) END;
 BEGIN
   RETURN ARRAY(
-    SELECT id FROM unnest(sources) id
-    WHERE CASE WHEN @name@.as_original(id) IS NOT NULL THEN NOT @name@.is_template(id, copy) END
+    SELECT id FROM unnest(sources) id WHERE NOT @name@.is_template(id, copy)
     UNION
     SELECT t.typrelid FROM pg_attribute a JOIN pg_type own ON own.oid = atttypid, pg_type t
     WHERE attrelid = copy AND attnum > 0 AND t.oid IN (own.oid, own.typelem)
@@ -130,9 +170,7 @@ BEGIN
   WHERE c.oid = born AND NOT relispartition;
   IF FOUND THEN
     PERFORM @name@.note_copy(own.nspname, own.relname, NULL) WHERE @name@.noted_originals(own.nspname, own.relname) IS NOT NULL;
-    IF NOT @name@.listed(born, 'exclude') THEN
-      PERFORM @name@.latest('@name@.tie_copy(%s, %s)', born::text, id::text) FROM unnest(@name@.originals_of(born, by_query, stack)) id;
-    END IF;
+    PERFORM @name@.latest('@name@.tie_copy(%s, %s)', born::text, id::text) FROM unnest(@name@.originals_of(born, by_query, stack)) id;
   END IF;
 END $$;
 
@@ -149,57 +187,13 @@ BEGIN
       PERFORM @name@.latest('@name@.note_birth(%s, %L, %L)', born.objid::text, by_query::text, stack);
     ELSIF @name@.originals_of(born.objid, by_query, stack) <> '{}' THEN
       PERFORM @name@.note_temporary_copy(born.objid);
+    ELSIF by_query THEN
+      PERFORM set_config('@name@.write_counts',
+        concat(current_setting('@name@.write_counts', true), ' ', @name@.write_count(born.objid)), true);
     END IF;
   END LOOP;
-END $$;
-
--- The text in lower case, with one blank around each of its words and no other signs.
-CREATE OR REPLACE FUNCTION @name@.words(source text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
-  SELECT regexp_replace(lower(' ' || source || ' ' COLLATE "C"), '([[:space:]]|(?!_)[[:punct:]])+', ' ', 'g') $$;
-
--- The tables that a new trigger may be about to fill. The server records nothing of what a function will
--- write to, so each counts whose name the trigger has anywhere, and to which the trigger's maker may write.
-CREATE OR REPLACE FUNCTION @name@.targets_of_trigger(made oid) RETURNS oid[] LANGUAGE plpgsql STABLE SET jit = off AS $$
-DECLARE
-  original pg_class;
-  maker oid := to_regrole(quote_ident(coalesce(nullif(current_setting('role'), 'none'), session_user)));
-  source text COLLATE "C";
-BEGIN
-  SELECT c.* INTO original FROM pg_trigger t JOIN pg_class c ON c.oid = tgrelid WHERE t.oid = made;
-  SELECT @name@.words(concat_ws(' ', prosrc, proconfig, substring(pg_get_triggerdef(made) FROM '[(](''.*)')))
-  INTO source FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid WHERE t.oid = made;
-  -- A session that could not have made the trigger has called a function that runs as another.
-  maker := CASE WHEN has_table_privilege(maker, original.oid, 'TRIGGER') THEN maker ELSE original.relowner END;
-  -- Namesakes in other schemas count only if the trigger gives no sign of which one it means.
-  RETURN ARRAY(
-    SELECT id FROM (
-      SELECT id, near = bool_or(near) OVER (PARTITION BY relname) AS meant FROM (
-        SELECT c.oid, relname, relnamespace = original.relnamespace OR strpos(source, @name@.words(nspname)) > 0
-        @user_tables@ AND c.relkind IN ('r', 'p') AND NOT c.relispartition AND strpos(source, @name@.words(relname)) > 0)
-        named (id, relname, near)) ranked
-    WHERE meant AND id <> original.oid AND @name@.overlap(id, original.oid) > 0.5
-      AND has_any_column_privilege(maker, id, 'INSERT')
-      AND has_schema_privilege(maker, (SELECT relnamespace FROM pg_class WHERE oid = id), 'USAGE'));
-END $$;
-
--- A tool that lists the copy's columns itself shows the tie only by the trigger that keeps the copy up to date.
--- It makes that before it fills the copy. A table that has been written to is in use, and stays.
-CREATE OR REPLACE FUNCTION @name@.note_trigger(made oid) RETURNS void
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-  original CONSTANT oid := (SELECT tgrelid FROM pg_trigger WHERE oid = made);
-  copy oid;
-  leaves oid[];
-BEGIN
-  IF @name@.as_original(original) IS NULL THEN
-    RETURN;
-  END IF;
-  FOREACH copy IN ARRAY @name@.targets_of_trigger(made) LOOP
-    leaves := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (@name@.family(ARRAY[copy])) AND relkind = 'r');
-    CONTINUE WHEN EXISTS (SELECT FROM unnest(leaves) id WHERE NOT @name@.never_written(id));
-    CONTINUE WHEN NOT @name@.tie_copy(copy, original);
-    PERFORM @name@.unpublish_all(ARRAY(SELECT id FROM unnest(@name@.followed(leaves)) id WHERE NOT @name@.named_in_include(id)));
-  END LOOP;
+  -- A query that has run this one by a function must not go by these counts.
+  PERFORM set_config('@name@.read_counts', '', true) WHERE by_query;
 END $$;
 
 -- Earlier releases looked for names in the command's text.
