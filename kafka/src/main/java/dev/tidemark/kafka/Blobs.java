@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,6 +23,9 @@ import org.apache.kafka.common.TopicPartition;
  * nothing. Safe to share between threads.
  */
 public final class Blobs {
+  /** A blob, and the table that it was stored for. */
+  public record Stored(String table, String sha256) {}
+
   private final Clients clients;
   private final Topics topics;
   private final CommittedReads reads;
@@ -56,14 +58,22 @@ public final class Blobs {
     return awaited.values().stream().collect(Collectors.toSet());
   }
 
-  /** By table, the offsets of its first and its last piece. */
-  Map<String, LongSummaryStatistics> offsets() {
-    Map<String, LongSummaryStatistics> offsets = new TreeMap<>();
-    forEach(record ->
+  /** For each blob, the offsets of its first and its last piece. */
+  Map<Stored, LongSummaryStatistics> offsets() {
+    Map<Stored, LongSummaryStatistics> offsets = new HashMap<>();
+    forEach(record -> {
+      if (ForeignRecords.isOwn(record)) {
         offsets
-            .computeIfAbsent(Headers.text(record, Headers.TABLE), _ -> new LongSummaryStatistics())
-            .accept(record.offset()));
+            .computeIfAbsent(stored(record), _ -> new LongSummaryStatistics())
+            .accept(record.offset());
+      }
+    });
     return offsets;
+  }
+
+  private static Stored stored(ConsumerRecord<byte[], byte[]> piece) {
+    String key = Slice.of(piece.key()).text();
+    return new Stored(Headers.text(piece, Headers.TABLE), key.substring(0, key.indexOf(':')));
   }
 
   private void forEach(Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
@@ -77,13 +87,12 @@ public final class Blobs {
     append(piece.table().toString(), Slice.utf8(key(piece.blob(), piece.index())), piece.bytes());
   }
 
-  /** Appends these tables' pieces again, so that the topic's beginning may go. */
-  void carryOver(Set<String> tables) {
-    if (!tables.isEmpty()) {
+  /** Appends these blobs' pieces again, so that the topic's beginning may go. */
+  void carryOver(Set<Stored> kept) {
+    if (!kept.isEmpty()) {
       forEach(record -> {
-        String table = Headers.text(record, Headers.TABLE);
-        if (tables.contains(table) && ForeignRecords.isOwn(record)) {
-          append(table, Slice.of(record.key()), Slice.of(record.value()));
+        if (ForeignRecords.isOwn(record) && kept.contains(stored(record))) {
+          append(stored(record).table(), Slice.of(record.key()), Slice.of(record.value()));
         }
       });
     }

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -25,6 +26,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Finds where a table's earlier records end, by their headers. */
 final class OldRecords {
+  private static final Pattern BLOB_IN_JSON = Pattern.compile("u0000blob:([0-9a-f]{64}):");
+
   private final Topics topics;
   private final CommittedReads reads;
 
@@ -151,6 +154,26 @@ final class OldRecords {
           });
     }
     return cut.get();
+  }
+
+  /** The hashes of the blobs to which these tables' records refer, from this offset on. */
+  Set<String> blobsFrom(TopicPartition partition, long offset, Set<String> tables) {
+    Set<String> hashes = new HashSet<>();
+    if (topics.exists(partition.topic())) {
+      reads.committed(
+          partition,
+          offset,
+          record -> {
+            if (tables.contains(Headers.text(record, Headers.TABLE)) && !isStray(record)) {
+              TableTail.print(
+                  record.value(),
+                  row ->
+                      BLOB_IN_JSON.matcher(row).results().forEach(one -> hashes.add(one.group(1))));
+            }
+            return true;
+          });
+    }
+    return hashes;
   }
 
   /** By table, what it has below {@code cut}. */

@@ -2,10 +2,12 @@ package dev.tidemark.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.kafka.shard.NewestBatches;
 import dev.tidemark.kafka.staging.KafkaRuns;
 import dev.tidemark.kafka.topics.BrokerConfigs;
 import dev.tidemark.kafka.topics.Compaction;
@@ -14,8 +16,10 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.SourceAdmin.Problem;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -47,8 +51,7 @@ public final class Purge {
   private final OldRecords old;
   private final Blobs blobs;
   private boolean leavesStaged;
-  private List<String> losingBlobs = List.of();
-  private Set<String> keepingBlobs = Set.of();
+  private final Set<Blobs.Stored> keepingBlobs = new HashSet<>();
 
   Purge(Clients clients, Topics topics, TableTopicSet tables, OldRecords old, Blobs blobs) {
     this.blobs = blobs;
@@ -123,27 +126,61 @@ public final class Purge {
     }
   }
 
-  /** Adds all of these tables' blobs, as nothing says which column one is of. Others stay. */
-  public void includeBlobs(Set<String> names) {
-    Map<String, LongSummaryStatistics> offsets = blobs.offsets();
-    long last =
-        names.stream()
-            .filter(offsets::containsKey)
-            .mapToLong(name -> requireNonNull(offsets.get(name)).getMax())
+  /** The position of the last batch in the shard's journal; zero if it has none. */
+  public long journaledPos(int shard) {
+    return new NewestBatches(clients.brokerClients(), topics)
+        .of(shard)
+        .findFirst()
+        .flatMap(BatchParser::parseIfIntact)
+        .map(batch -> batch.to().pos())
+        .orElse(0L);
+  }
+
+  /** For each blob, the offsets of its first and its last piece. */
+  public Map<Blobs.Stored, LongSummaryStatistics> storedBlobs() {
+    return blobs.offsets();
+  }
+
+  /**
+   * The hashes of the blobs to which records will still refer, in these placements' topics and in
+   * early. It reads all that stays there.
+   */
+  public Set<String> blobsInUse(Collection<Placement> placements) {
+    Set<TopicPartition> partitions = new HashSet<>();
+    Set<String> names = new HashSet<>();
+    for (Placement table : placements) {
+      names.add(table.table().toString());
+      for (int lane = 0; lane < table.lanes(); lane++) {
+        partitions.add(new TopicPartition(table.topic(), table.partition(lane)));
+        partitions.add(topics.names().partition(Topic.EARLY, table.shards().get(lane)));
+      }
+    }
+    Set<String> hashes = new HashSet<>();
+    partitions.forEach(one -> hashes.addAll(old.blobsFrom(one, cuts.getOrDefault(one, 0L), names)));
+    return hashes;
+  }
+
+  /** Adds some of the {@link #storedBlobs}. The others stay. */
+  public void includeBlobs(
+      Map<Blobs.Stored, LongSummaryStatistics> stored, Set<Blobs.Stored> going) {
+    long cut =
+        going.stream()
+            .mapToLong(one -> requireNonNull(stored.get(one)).getMax() + 1)
             .max()
-            .orElse(-1);
-    offsets.values().removeIf(own -> own.getMin() > last);
-    losingBlobs = offsets.keySet().stream().filter(names::contains).toList();
-    offsets.keySet().removeAll(names);
-    keepingBlobs = Set.copyOf(offsets.keySet());
-    if (last >= 0) {
-      cuts.put(new TopicPartition(topics.names().blobs(), 0), last + 1);
+            .orElse(0);
+    stored.forEach((blob, offsets) -> {
+      if (offsets.getMin() < cut && !going.contains(blob)) {
+        keepingBlobs.add(blob);
+      }
+    });
+    if (cut > 0) {
+      cuts.put(new TopicPartition(topics.names().blobs(), 0), cut);
     }
   }
 
-  /** The tables whose blobs go. */
-  public List<String> losingBlobs() {
-    return losingBlobs;
+  /** Something must stay until a copy has ended. */
+  public void leaveStaged() {
+    leavesStaged = true;
   }
 
   /** Whether records of the shard wait for a topic that has refused them. */

@@ -58,7 +58,7 @@ final class PurgeCommand implements Runnable {
         purge = purgeOf(plan);
       }
       if (!purge.plan().isEmpty()) {
-        carryOut(purge, plan.losingBlobs());
+        carryOut(purge);
       } else if (doubts(plan).isEmpty()) {
         terminal.say(
             purge.leavesStaged()
@@ -113,7 +113,7 @@ final class PurgeCommand implements Runnable {
     terminal.out().flush();
   }
 
-  private void carryOut(Purge purge, List<String> losingBlobs) {
+  private void carryOut(Purge purge) {
     List<String> laggingConsumers = purge.laggingConsumers();
     if (delete && !laggingConsumers.isEmpty()) {
       throw new IllegalStateException("nothing was deleted, as " + laggingConsumers.getFirst());
@@ -123,11 +123,6 @@ final class PurgeCommand implements Runnable {
     }
     terminal.say(delete ? "Deleted:" : "To be deleted:");
     purge.plan().forEach(line -> terminal.say("  " + line));
-    if (!losingBlobs.isEmpty()) {
-      terminal.say(
-          "Afterwards, store the blobs of present rows again, with tidemark resnapshot "
-              + String.join(" ", losingBlobs));
-    }
     if (!delete) {
       laggingConsumers.forEach(line -> terminal.say("In the way: " + line + "."));
       terminal.say("Nothing was changed. Once every consumer is past these, add --yes.");

@@ -47,7 +47,6 @@ public final class PurgePlan {
   private final Set<String> renamedAside = new TreeSet<>();
   private final Set<String> endedTopics = new TreeSet<>();
   private final Set<String> usedTopics = new HashSet<>();
-  private final Set<String> livingNames = new HashSet<>();
   private final EmittedColumns emitted;
   private final CutReview review;
   private final Map<TableName, Placement> living;
@@ -119,7 +118,6 @@ public final class PurgePlan {
     }
     Set<TableName> reused = reused(names);
     living.values().forEach(table -> usedTopics.add(table.topic()));
-    living.keySet().forEach(name -> livingNames.add(name.toString()));
     boolean allDoubted = anyOwed || !unheeded.isEmpty();
     for (Placement table : new LinkedHashSet<>(routes.stream().map(Route::placement).toList())) {
       List<LaneProgress> lanes = pipeline.progress().lanes(table);
@@ -202,9 +200,10 @@ public final class PurgePlan {
     early.keySet().forEach(shard -> purge.includeStaged(shard, () -> isCopying(shard)));
     Set<String> blobOwners = blobOwners();
     if (!blobOwners.isEmpty()) {
-      purge.includeBlobs(blobOwners);
+      new BlobPurge(pipeline, purge)
+          .include(blobOwners, living.values())
+          .forEach(this::requireNoLeftRows);
     }
-    purge.losingBlobs().forEach(this::requireNoLeftRows);
     return purge;
   }
 
@@ -216,11 +215,6 @@ public final class PurgePlan {
                 .formatted(losingBlobs, topic));
       }
     }
-  }
-
-  /** The tables whose blobs a read must store again. */
-  public List<String> losingBlobs() {
-    return purge.losingBlobs().stream().filter(livingNames::contains).toList();
   }
 
   /** Those of dropped, renamed or excluded tables that still have records. */
@@ -512,7 +506,7 @@ public final class PurgePlan {
         .anyMatch(PurgePlan::isCopying);
   }
 
-  private static boolean isCopying(LaneProgress lane) {
+  static boolean isCopying(LaneProgress lane) {
     return lane.state() == TableState.COPYING || lane.state() == TableState.REPAIRING;
   }
 }

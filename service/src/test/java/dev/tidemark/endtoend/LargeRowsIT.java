@@ -289,8 +289,9 @@ class LargeRowsIT {
   }
 
   @Test
-  void purgeDeletesTheBlobsOfAColumnThatIsExcludedLater() {
+  void purgeDeletesTheBlobsOfAColumnThatIsExcludedLaterAndNoOthers() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
+      rig.set("output.events", true);
       PostgresServer server = ((TestPostgres) rig.source()).server();
       server.execute(
           "CREATE TABLE t (id int, secret text, note text); ALTER TABLE t REPLICA IDENTITY FULL;"
@@ -303,16 +304,23 @@ class LargeRowsIT {
           .await("it can be purged", () -> rig.run("purge").out().contains("._blobs partition 0"));
       assertThat(rig.run("status", "--wait-live=60").code()).isZero();
 
-      assertThat(rig.run("purge", "--yes").out()).contains("tidemark resnapshot public.t");
+      server.execute(
+          "INSERT INTO t VALUES (2, '', repeat('e', 34000000))", "DELETE FROM t WHERE id = 2");
+      assertThat(rig.run("status", "--wait-live=60").code()).isZero();
 
-      assertThat(rig.run("resnapshot", "public.t").code()).isZero();
+      rig.run("purge", "--yes").succeeded();
+
       assertThat(rig.run("verify").code()).isZero();
       try (Pipeline pipeline = Pipeline.open(rig.config())) {
         Blob secret =
             new Blob(
                 server.query("SELECT encode(sha256(convert_to(secret, 'UTF8')), 'hex') FROM t"),
                 2_000_000);
-        assertThat(pipeline.blobs().missing(Set.of(secret))).containsExactly(secret);
+        Blob ofAnEvent =
+            new Blob(
+                server.query("SELECT encode(sha256(repeat('e', 34000000)::bytea), 'hex')"),
+                34_000_000);
+        assertThat(pipeline.blobs().missing(Set.of(secret, ofAnEvent))).containsExactly(secret);
       }
     }
   }
