@@ -3,6 +3,8 @@ package dev.tidemark.endtoend;
 import static dev.tidemark.endtoend.PurgeIT.topicsWithTheValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TopicAccess;
@@ -77,11 +79,48 @@ class PurgeSparesIT {
 
       rig.run("purge", "--yes").succeeded();
 
-      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
-      assertThat(new TopicAccess(rig).read("rig.public.cards.events"))
-          .map(event -> event.path("after").path("holder").asString(""))
-          .contains("after");
+      assertOnlyLaterEventsAreLeft(rig);
     }
+  }
+
+  /** Release 0.8.0 took such a purge for done, and left the values in the table's topic. */
+  @Test
+  void laterEventsStayWhenAPurgeThatCountedAsDoneIsMadeUpFor() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      rig.set("output.events", true);
+      secrets.createCards("cards");
+      secrets.exclude(Map.of("cards", List.of("pan")));
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.sql("ALTER TABLE cards ADD next text", "UPDATE cards SET next = pan");
+      secrets.awaitLive();
+      secrets.sql("ALTER TABLE cards DROP pan; ALTER TABLE cards RENAME next TO pan");
+      secrets.awaitLive();
+      try (Pipeline pipeline = Pipeline.open(rig.config())) {
+        List<GateHistory> settled =
+            pipeline.catalog().gates().stream()
+                .map(history -> history.next(history.boot(), history.steps(), 0))
+                .toList();
+        assertThat(pipeline.catalog().reviseGates(settled)).isTrue();
+      }
+      secrets.sql("INSERT INTO cards VALUES ('after', 'withheld')");
+      secrets.awaitLive();
+
+      assertThat(rig.run("purge", "--yes").err()).endsWith("resnapshot --fresh public.cards\n");
+      rig.run("resnapshot", "--fresh", "cards").succeeded();
+      secrets.awaitLive();
+      rig.run("purge", "--yes").succeeded();
+
+      assertOnlyLaterEventsAreLeft(rig);
+    }
+  }
+
+  private static void assertOnlyLaterEventsAreLeft(Rig rig) {
+    assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
+    assertThat(new TopicAccess(rig).read("rig.public.cards.events"))
+        .map(event -> event.path("after").path("holder").asString(""))
+        .contains("after");
   }
 
   private static void excludePan(Secrets secrets, String table) {
