@@ -9,6 +9,7 @@ The same followed a drop during the nodes' restart, and the swap of a keyed `deb
 
 **Fix.** `purge` goes by every shape that `schemas` gives for the present copy. One from before the exclusion is clean only if the lane still has each of its columns, by relation and id. Otherwise `purge` deletes nothing, and names `resnapshot --fresh`.
 A purge also counts as owed while the topic has records with a column whose id the gate withholds. That finds what 0.8.0 left behind, except after a swap.
+The first version of that took the events up to the present too, as another independent tester (a model) showed. They now go only up to where `schemas` shows the column gone (`PurgeSparesIT.laterEventsStayWhenAPurgeThatCountedAsDoneIsMadeUpFor`).
 
 | turned down | why |
 |---|---|

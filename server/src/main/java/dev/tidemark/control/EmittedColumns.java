@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +60,25 @@ final class EmittedColumns {
         && holdsAny(table, one -> !Collections.disjoint(one.columns, columns));
   }
 
-  /** As above, for columns of this relation under any names that they have had. */
-  boolean holdsAny(Placement table, long relation, Set<Integer> ids) {
-    return !ids.isEmpty()
-        && holdsAny(table, one -> one.relation == relation && !Collections.disjoint(one.ids, ids));
+  /**
+   * The position from which the table's lanes have been without these columns of this relation,
+   * under any names. Zero if its topic has no record left that may hold one.
+   */
+  long heldUntil(Placement table, long relation, Set<Integer> ids) {
+    Predicate<Told> isExposed =
+        one -> one.relation == relation && !Collections.disjoint(one.ids, ids);
+    if (ids.isEmpty() || !holdsAny(table, isExposed)) {
+      return 0;
+    }
+    return IntStream.range(0, table.lanes())
+        .mapToLong(lane ->
+            of(table, lane).reversed().stream()
+                .takeWhile(isExposed.negate())
+                .reduce((_, earlier) -> earlier)
+                .map(Told::pos)
+                .orElse(Long.MAX_VALUE))
+        .max()
+        .orElseThrow();
   }
 
   /**

@@ -308,10 +308,11 @@ public final class PurgePlan {
             .filter(cell -> cell.withheld() && cell.id() != 0)
             .map(Gate.Cell::id)
             .collect(Collectors.toSet());
-    return emitted.holdsAny(living, dropped)
-            || emitted.holdsAny(living, history.relation(), withheld)
-        ? living.shards().stream().mapToLong(pipeline.progress()::pos).min().orElseThrow()
-        : 0;
+    long until =
+        emitted.holdsAny(living, dropped)
+            ? Long.MAX_VALUE
+            : emitted.heldUntil(living, history.relation(), withheld);
+    return Math.min(until, pipeline.progress().pos(living));
   }
 
   /** For an ended table, of which anything may hold an excluded column. */
