@@ -247,15 +247,14 @@ public record Config(
    */
   public TableRecord reservingEvents(TableRecord table, List<TableName> parents) {
     return events(table.placement(), parents)
-        .filter(wanted -> EventsTopics.reserved(table, wanted).isEmpty())
-        .map(wanted -> table.addingEventsTopics(List.of(wanted.placement(table.placement()))))
+        .map(wanted -> EventsTopics.reserving(table, table.placement(), wanted))
         .orElse(table);
   }
 
   /** Empty unless the table is to have an events topic, and its record has that. */
   public Optional<EventsTopic> reservedEvents(TableRecord table, List<TableName> parents) {
     return events(table.placement(), parents)
-        .flatMap(wanted -> EventsTopics.reserved(table, wanted));
+        .flatMap(wanted -> EventsTopics.reserved(table, table.placement(), wanted));
   }
 
   /** Whether {@code copy = false} holds for the table, given that it has not been copied yet. */

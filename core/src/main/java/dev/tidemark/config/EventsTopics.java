@@ -111,9 +111,17 @@ public final class EventsTopics {
             areAllThereIs(table.table(), parents)));
   }
 
-  /** The topic that the catalog has given the table for the wanted one, if it has yet. */
-  static Optional<EventsTopic> reserved(TableRecord table, EventsTopic wanted) {
-    Placement place = wanted.placement(table.placement());
+  /** The record, asking for this topic for the first lane of one of its placements. */
+  public static TableRecord reserving(TableRecord table, Placement writer, EventsTopic wanted) {
+    return reserved(table, writer, wanted).isPresent()
+        ? table
+        : table.addingEventsTopics(List.of(wanted.placement(writer)));
+  }
+
+  /** The topic that the catalog has given that lane for the wanted one, if it has yet. */
+  public static Optional<EventsTopic> reserved(
+      TableRecord table, Placement writer, EventsTopic wanted) {
+    Placement place = wanted.placement(writer);
     return table.eventsTopics().stream()
         .filter(known -> TopicTemplate.standsFor(known.topic(), wanted.topic()))
         .filter(known -> known.equals(place.withTopic(known.topic())))

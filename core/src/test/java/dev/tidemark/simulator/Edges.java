@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Checks that a table's records in a topic end where it is attached or detached. */
 final class Edges {
@@ -22,6 +24,12 @@ final class Edges {
 
   /** By name and position, how many halves an earlier table had before another took the name. */
   final Map<List<Object>, Integer> halvesBeforeAnArrival = new HashMap<>();
+
+  /** A half of a change to a partition. */
+  record InRoot(TableName table, Database.Half half, TableName root) {}
+
+  /** By position, until roots swap their names, of which the log does not tell. */
+  final NavigableMap<Long, List<InRoot>> inRoots = new TreeMap<>();
 
   void changed(Database.Half half, boolean attached) {
     changes.merge(half, attached, (one, other) -> one.equals(other) ? one : null);

@@ -148,6 +148,7 @@ final class FamilyOracle implements Judge {
         !sent.early() || (sent.event() != null) == setup.hasEvents(),
         "in the wrong topic: %s",
         sent);
+    boolean isCovered = eventsTopics.isCovered(sent);
     if (sent.event() != null) {
       eventsTopics.committed(sent);
     }
@@ -168,7 +169,12 @@ final class FamilyOracle implements Judge {
     Run run =
         new Run(
             sent.id(), sent.early() && sent.event() == null ? "early " + shard : placement.topic());
-    Oracle.Sent previous = lastRecords.put(run, sent);
+    Oracle.Sent previous = lastRecords.get(run);
+    if (isCovered && previous.placement().version() > placement.version()) {
+      // A former placement's gap record can lie in another partition, and be skipped.
+      return;
+    }
+    lastRecords.put(run, sent);
     long last = previous == null ? 0 : previous.row().seq();
     require(row.seq() > last, "a consumer would take it for a resend: %s", sent);
     if (sent.early()) {
@@ -310,6 +316,12 @@ final class FamilyOracle implements Judge {
           && retire.cause() == Cause.REJOIN) {
         rejoined.add(retire.placement().id());
       }
+      if (entry instanceof Entry.Marked(long _, Mark.Created created)) {
+        eventsTopics.told(created.capture());
+      }
+      if (entry instanceof Entry.Marked(long _, Mark.Start start)) {
+        eventsTopics.told(start.capture());
+      }
       if (entry instanceof Entry.Begin begin) {
         begun.put(shard, begin.pos());
       }
@@ -331,7 +343,6 @@ final class FamilyOracle implements Judge {
     world.trace(report);
     followers.reported(report);
     labels.reported(report);
-    eventsTopics.reported(report);
     if (report.gap() != null) {
       report
           .gap()
@@ -441,6 +452,11 @@ final class FamilyOracle implements Judge {
             table,
             own));
     eventsTopics.check(database, fromPos, this::isInAShardsGap);
+    // A lane forgets at a lost history which topic it has awaited.
+    boolean mayAwaitMoves = !setup.canTruncate() || setup.grows();
+    if (!hasLost || !mayAwaitMoves) {
+      eventsTopics.checkRoots(fromPos, this::eventsTopicsOf, mayAwaitMoves);
+    }
     events.forEach((event, told) -> {
       Database.Write write = database.writes(0, event.table()).get(event.pos());
       List<Database.Half> surplus = new ArrayList<>(told);
@@ -459,6 +475,18 @@ final class FamilyOracle implements Judge {
                   pos,
                   gaps.get(table)));
     }
+  }
+
+  /** A root can take the other's name before a new partition has moved. */
+  private Stream<String> eventsTopicsOf(TableName root) {
+    if (setup.hasTopicByPattern()) {
+      return Stream.of("simulated.leaves.events");
+    }
+    return (world.counters.containsKey("roots swapped")
+            ? Stream.of("public.a", "public.b")
+            : Stream.of(root.toString()))
+        .flatMap(name -> Stream.of("simulated." + name, Growing.WIDER + name))
+        .map(topic -> topic + ".events");
   }
 
   private boolean isAccountedFor(TableName table, long pos, int halves) {

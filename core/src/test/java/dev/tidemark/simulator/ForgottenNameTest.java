@@ -68,7 +68,7 @@ class ForgottenNameTest {
         host,
         () -> {
           var placer = new NewTablePlacer(config, new SimulatedPipeline(broker, host), 1);
-          marks.addAll(placer.admit(List.of(table), () -> {}).values());
+          marks.addAll(placer.admit(List.of(table), 1, () -> {}).values());
         });
     world.runUntil(() -> !marks.isEmpty(), 10_000);
     world.end();

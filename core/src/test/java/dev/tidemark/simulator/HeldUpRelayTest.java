@@ -50,7 +50,7 @@ class HeldUpRelayTest {
         new SimulatedJournalWriter(broker, host),
         catalog,
         pipeline,
-        (_, _) -> Map.of(),
+        (_, _, _) -> Map.of(),
         spills,
         Relay.SPLIT_BYTES);
   }

@@ -2,9 +2,10 @@ package dev.tidemark.simulator;
 
 import static dev.tidemark.simulator.Oracle.require;
 
-import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.model.progress.LaneProgress.Gap;
-import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.EventsGap;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Reads each events topic alone, as its consumers do. One that has a change of a table must have
@@ -25,12 +28,15 @@ import java.util.function.BiPredicate;
 final class MovingEventsOracle {
   private record Reader(TableName table, String topic) {}
 
+  private record Told(TableName table, long pos, Database.Half half) {}
+
   /** What it has read: the number of halves at each position, and the gap records. */
   private record Read(NavigableMap<Long, Integer> halves, List<Gap> gaps) {}
 
   private final Edges edges;
   private final Map<Reader, Read> readers = new LinkedHashMap<>();
-  private final Map<TableName, Set<String>> reportedTopics = new HashMap<>();
+  private final Map<TableName, Set<Destination>> destinations = new HashMap<>();
+  private final Map<Told, Set<String>> topicsOfHalves = new HashMap<>();
 
   MovingEventsOracle(Edges edges) {
     this.edges = edges;
@@ -42,28 +48,46 @@ final class MovingEventsOracle {
         readers.computeIfAbsent(
             new Reader(sent.id().table(), sent.placement().topic()),
             _ -> new Read(new TreeMap<>(), new ArrayList<>()));
+    note(sent.placement());
     EventsGap gap = sent.event().gap();
     if (gap != null) {
       read.gaps.add(new Gap(gap.from(), gap.to()));
     } else {
-      int halves = Database.Half.of(sent.row().before(), sent.row().after()).size();
-      read.halves.merge(sent.row().pos(), halves, Integer::sum);
-    }
-  }
-
-  void reported(ShardProgress report) {
-    for (LaneProgress lane : report.lanes()) {
-      if (lane.events() != null) {
-        reportedTopics
-            .computeIfAbsent(lane.placement().table(), _ -> new HashSet<>())
-            .add(lane.events().topic());
+      for (Database.Half half : Database.Half.of(sent.row().before(), sent.row().after())) {
+        read.halves.merge(sent.row().pos(), 1, Integer::sum);
+        topicsOfHalves
+            .computeIfAbsent(
+                new Told(sent.id().table(), sent.row().pos(), half), _ -> new HashSet<>())
+            .add(sent.placement().topic());
       }
     }
   }
 
-  /** Whether it is a gap from 0 of a name whose events have gone to more than one topic. */
+  /** For each capture that a mark brings. */
+  void told(Capture table) {
+    if (table.events() != null) {
+      note(table.events().placement(table.placement()));
+    }
+  }
+
+  private void note(Placement events) {
+    destinations
+        .computeIfAbsent(events.table(), _ -> new HashSet<>())
+        .add(new Destination(events.topic(), events.partition(0)));
+  }
+
+  /** Whether it is a gap record that says no more than one which its topic has had. */
+  boolean isCovered(Oracle.Sent sent) {
+    Read read = readers.get(new Reader(sent.id().table(), sent.placement().topic()));
+    return sent.isGap()
+        && read != null
+        && read.gaps.stream()
+            .anyMatch(gap -> gap.from() == 0 && gap.to() >= sent.event().gap().to());
+  }
+
+  /** Whether it is a gap from 0 of a name whose events have gone to more than one partition. */
   boolean beginsAnotherTopic(TableName table, Gap gap) {
-    return gap.from() == 0 && reportedTopics.getOrDefault(table, Set.of()).size() > 1;
+    return gap.from() == 0 && destinations.getOrDefault(table, Set.of()).size() > 1;
   }
 
   /** Checks the commits above {@code fromPos}, but for those that had no lane to tell of them. */
@@ -78,13 +102,49 @@ final class MovingEventsOracle {
                   next == null
                       || hasAnArrival(reader.table, pos, next)
                       || read.halves.getOrDefault(pos, 0) == write.halves().size()
-                      || read.gaps.stream().anyMatch(gap -> gap.from() < pos && pos <= gap.to())
+                      || hasAGap(reader, pos)
                       || hadNoLane.test(reader.table, pos),
                   "%s lacks a change at %d, and has only the gaps %s",
                   reader,
                   pos,
                   read.gaps);
             }));
+  }
+
+  /**
+   * A change to a partition that is an event at all must be in its root's topic. If {@code
+   * mayAwaitMoves}, a gap record there can stand for it.
+   *
+   * @param topicsOf gives each name that a root's topic may have
+   */
+  void checkRoots(
+      long fromPos, Function<TableName, Stream<String>> topicsOf, boolean mayAwaitMoves) {
+    edges
+        .inRoots
+        .tailMap(fromPos, false)
+        .forEach((pos, changes) -> {
+          for (Edges.InRoot change : changes) {
+            Set<String> topics =
+                topicsOfHalves.getOrDefault(new Told(change.table(), pos, change.half()), Set.of());
+            require(
+                topics.isEmpty()
+                    || topicsOf
+                        .apply(change.root())
+                        .anyMatch(one ->
+                            topics.contains(one)
+                                || (mayAwaitMoves
+                                    && hasAGap(new Reader(change.table(), one), pos))),
+                "%s at %d is only in %s",
+                change,
+                pos,
+                topics);
+          }
+        });
+  }
+
+  private boolean hasAGap(Reader reader, long pos) {
+    return readers.containsKey(reader)
+        && readers.get(reader).gaps.stream().anyMatch(gap -> gap.from() < pos && pos <= gap.to());
   }
 
   private boolean hasAnArrival(TableName table, long fromPos, long toPos) {

@@ -388,6 +388,8 @@ final class Oracle implements Judge {
     }
     return sent.isGap()
         ? isExplained
+            // That of a table which has ended with a lost history lies below any namesake's.
+            || excuses.isBase(sent.id().table(), sent.row().seq())
             || togglesEvents
             || excuses.hasEverLost(shard)
             || excuses.hasBeenCopiedAfresh(sent.id().table())

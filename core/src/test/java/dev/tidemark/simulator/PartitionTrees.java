@@ -355,6 +355,13 @@ final class PartitionTrees {
         .addAll(Database.Half.of(before, after));
     Database.Half.of(before, after)
         .forEach(half -> edges.changed(half, seats.containsKey(table.id)));
+    if (seats.containsKey(table.id) && !world.counters.containsKey("roots swapped")) {
+      TableName root = table.parents.getLast();
+      for (Database.Half half : Database.Half.of(before, after)) {
+        Edges.InRoot change = new Edges.InRoot(table.name, half, root);
+        atCommit.add(pos -> edges.inRoots.computeIfAbsent(pos, _ -> new ArrayList<>()).add(change));
+      }
+    }
     int layout = table.layout();
     if (table.published) {
       entries.add(log -> log.change(table.id, layout, before, after));

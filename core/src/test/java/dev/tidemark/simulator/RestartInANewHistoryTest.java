@@ -129,7 +129,7 @@ class RestartInANewHistoryTest {
               new SimulatedJournalWriter(broker, host),
               new SimulatedPipeline(broker, host),
               new SimulatedPipeline(broker, host),
-              (_, _) -> Map.of(),
+              (_, _, _) -> Map.of(),
               spills,
               Relay.SPLIT_BYTES)) {
         while (true) {

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Pages;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.source.Description;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * commit   = 6
  * selected = 7 | number | relation | layout: 4 | sized before | sized after | count | field*
  * paged    = 8 | old page: 8 | new page: 8 | row
+ * redirect = 9 | sized redirects | altered
  * field    = sized name | type id: 4 | modifier: 4 | standing: 1
  * </pre>
  *
@@ -49,6 +51,7 @@ public final class BatchBuilder {
   static final int COMMIT = 6;
   static final int SELECTED_ROW = 7;
   static final int PAGED_ROW = 8;
+  static final int REDIRECT = 9;
 
   private static final int KEPT_BUFFER_BYTES = 256 << 10;
 
@@ -112,6 +115,14 @@ public final class BatchBuilder {
   public void truncate(long number, long relation) {
     start(TRUNCATE, number);
     entries.writeVarLong(relation);
+  }
+
+  /** For the alteration that is added next. */
+  public void redirect(List<Redirect> redirects) {
+    if (!redirects.isEmpty()) {
+      entries.writeByte(REDIRECT);
+      entries.writeSized(Slice.of(Envelope.sealJson(DESCRIPTION_VERSION, redirects)));
+    }
   }
 
   public void altered(long number, long relation, Description now, boolean imagesChanged) {

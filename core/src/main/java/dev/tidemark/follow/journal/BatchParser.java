@@ -8,6 +8,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Page;
 import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.source.Description;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
@@ -122,7 +123,8 @@ public final class BatchParser {
       case BatchBuilder.PAGED_ROW -> pagedRow(in);
       case BatchBuilder.SELECTED_ROW -> selectedRow(in);
       case BatchBuilder.TRUNCATE -> new Entry.Truncate(in.readVarLong(), in.readVarLong());
-      case BatchBuilder.ALTERED -> altered(in);
+      case BatchBuilder.ALTERED -> altered(in, List.of());
+      case BatchBuilder.REDIRECT -> redirect(in);
       case BatchBuilder.MARK -> new Entry.Marked(in.readVarLong(), Mark.decode(sized(in)));
       case BatchBuilder.COMMIT -> COMMIT;
       default -> throw new DamagedDataException("a journal batch has an unknown entry");
@@ -164,14 +166,24 @@ public final class BatchParser {
     return row;
   }
 
-  private static Entry altered(ByteReader in) {
+  private static Entry redirect(ByteReader in) {
+    Redirect[] redirects =
+        Envelope.openJson(
+            "a redirect", BatchBuilder.DESCRIPTION_VERSION, sized(in), Redirect[].class);
+    if (in.readByte() != BatchBuilder.ALTERED) {
+      throw new DamagedDataException("a journal batch has a redirect that no alteration follows");
+    }
+    return altered(in, List.of(redirects));
+  }
+
+  private static Entry altered(ByteReader in, List<Redirect> redirects) {
     long number = in.readVarLong();
     long relation = in.readVarLong();
     boolean imagesChanged = in.readByte() != 0;
     Description now =
         Envelope.openJson(
             "a description", BatchBuilder.DESCRIPTION_VERSION, sized(in), Description.class);
-    return new Entry.Altered(number, relation, now, imagesChanged);
+    return new Entry.Altered(number, relation, now, imagesChanged, redirects);
   }
 
   private static Slice sized(ByteReader in) {

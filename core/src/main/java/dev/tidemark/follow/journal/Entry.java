@@ -3,7 +3,9 @@ package dev.tidemark.follow.journal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.source.Description;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One item of a batch. {@code number} counts a transaction's entries from 1, over all shards. */
@@ -41,9 +43,19 @@ public sealed interface Entry {
   /** A table was emptied. */
   record Truncate(long number, long relation) implements Entry {}
 
-  /** A table's definition changed. */
-  record Altered(long number, long relation, Description now, boolean imagesChanged)
-      implements Entry {}
+  /**
+   * A table's definition changed.
+   *
+   * @param redirects where its events go if it has other parents now
+   */
+  record Altered(
+      long number, long relation, Description now, boolean imagesChanged, List<Redirect> redirects)
+      implements Entry {
+    /** For a table with no events topic. */
+    public Altered(long number, long relation, Description now, boolean imagesChanged) {
+      this(number, relation, now, imagesChanged, List.of());
+    }
+  }
 
   /** A mark. */
   record Marked(long number, Mark mark) implements Entry {}

@@ -3,6 +3,8 @@ package dev.tidemark.follow.relay;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.relay.NewTableFilter.Naming;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Redirect;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A captured table that shows up under another name with no such word gets a lane too, at the
  * commit. That lane announces a gap.
+ *
+ * <p>DDL is passed on with the events topic that the table's parents give it. That too asks Kafka,
+ * once for a run of it.
  *
  * <p>Relays with different configs may disagree on a table. Each passes on exactly one entry for it
  * all the same, so they number a transaction's entries alike, and a merger can go on with either.
@@ -32,7 +38,13 @@ final class NewTables implements LogListener {
   private final Router next;
   private final NewTableFilter admission;
   private final Runnable fence;
+
+  /** At most one of these two has entries that are yet to be passed on. */
   private final List<Arrival> waiting = new ArrayList<>();
+
+  private final List<Altered> altered = new ArrayList<>();
+
+  private record Altered(long relation, Description now, boolean imagesChanged) {}
 
   /** With whether the table was a stranger to that name then. A drop ends its route. */
   private final Map<Naming, Boolean> unannounced = new LinkedHashMap<>();
@@ -50,6 +62,7 @@ final class NewTables implements LogListener {
 
   @Override
   public void arrived(Arrival table) {
+    passOnAltered();
     unannounced.remove(new Naming(table.shape().relation(), table.shape().name()));
     waiting.add(table);
     if (waiting.size() == BATCH_TABLES) {
@@ -82,15 +95,18 @@ final class NewTables implements LogListener {
 
   @Override
   public void altered(long relation, Description now, boolean imagesChanged) {
+    admit();
     if (!(now instanceof Description.Refused refused && refused.lacksName())) {
       now.table()
           .ifPresent(name ->
               unannounced.merge(
-                  new Naming(relation, name),
-                  caughtUp().isStranger(relation, name),
-                  Boolean::logicalOr));
+                  new Naming(relation, name), next.isStranger(relation, name), Boolean::logicalOr));
     }
-    caughtUp().altered(relation, now, imagesChanged);
+    altered.add(new Altered(relation, now, imagesChanged));
+    // A drop ends a route, which the next entry may ask about.
+    if (altered.size() == BATCH_TABLES || !(now instanceof Description.Usable)) {
+      passOnAltered();
+    }
   }
 
   /** Not at the commit, as another table may take the name before that. */
@@ -123,10 +139,23 @@ final class NewTables implements LogListener {
   }
 
   private Router caughtUp() {
-    if (!waiting.isEmpty()) {
-      admit();
-    }
+    admit();
+    passOnAltered();
     return next;
+  }
+
+  private void passOnAltered() {
+    if (altered.isEmpty()) {
+      return;
+    }
+    Function<Shape, List<Redirect>> redirects =
+        admission.redirects(
+            altered.stream().flatMap(one -> one.now.usableShape().stream()).toList());
+    for (Altered one : altered) {
+      List<Redirect> own = one.now.usableShape().map(redirects).orElse(List.of());
+      next.altered(one.relation, one.now, one.imagesChanged, own);
+    }
+    altered.clear();
   }
 
   private void notice(Map<Naming, Boolean> tables) {
@@ -144,6 +173,9 @@ final class NewTables implements LogListener {
   }
 
   private void admit() {
+    if (waiting.isEmpty()) {
+      return;
+    }
     // Mergers drop a repeat, so a forgotten table would have a route and no lane, which is a gap.
     // In new log a tombstone proves nothing, as a restored source gives out its ids again.
     List<Arrival> tables = List.copyOf(waiting);
@@ -153,6 +185,7 @@ final class NewTables implements LogListener {
             repeats
                 ? admission.withoutForgotten(tables, shard -> pos < journaledPos[shard])
                 : tables,
+            pos,
             fence);
     for (Arrival table : tables) {
       Mark mark = marks.get(table);

@@ -5,6 +5,7 @@ import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
@@ -93,11 +94,17 @@ final class Router implements LogListener {
 
   @Override
   public void altered(long relation, Description now, boolean imagesChanged) {
+    altered(relation, now, imagesChanged, List.of());
+  }
+
+  void altered(long relation, Description now, boolean imagesChanged, List<Redirect> redirects) {
     number++;
     deals.doubt(relation, pos);
     boolean dropped = now instanceof Description.Dropped;
     for (int shard : relation == UNKNOWN_RELATION ? allShards : routes.of(relation, now)) {
-      batcher.builder(shard, number).altered(number, relation, now, imagesChanged);
+      BatchBuilder builder = batcher.builder(shard, number);
+      builder.redirect(redirects);
+      builder.altered(number, relation, now, imagesChanged);
     }
     if (dropped) {
       routes.remove(relation);

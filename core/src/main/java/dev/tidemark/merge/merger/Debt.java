@@ -48,20 +48,19 @@ public record Debt(
   }
 
   SavedLane lane(long seqBase) {
+    long base = capture.placement().baseAfter(seqBase);
+    EventsWriter.Saved events =
+        capture.events() == null || index != 0
+            ? null
+            : new EventsWriter.Saved(null, false, new EventsWriter.Lost(capture, base), null);
     if (isOnlyAGap()) {
-      EventsWriter.Lost lost =
-          new EventsWriter.Lost(capture, capture.placement().baseAfter(seqBase));
-      return SavedLane.blank(
-          capture.placement(),
-          index,
-          LaneOutput.Saved.NEW,
-          new EventsWriter.Saved(null, false, lost));
+      return SavedLane.blank(capture.placement(), index, LaneOutput.Saved.NEW, events);
     }
     LaneEmitter.Saved emitted =
         last == null
             ? new LaneEmitter.Saved(records.fromSeq() - 1, 0, records.fromSeq(), Digest.EMPTY)
             : new LaneEmitter.Saved(last.seq(), last.earlySeq(), last.firstSeq(), last.digest());
-    Count count = new Count.GivenUp(capture.placement().baseAfter(seqBase), records);
+    Count count = new Count.GivenUp(base, records);
     return SavedLane.blank(
         capture.placement(),
         index,
@@ -77,6 +76,7 @@ public record Debt(
             last == null ? 1 : last.ownSeq(),
             false,
             recopy ? Origin.RECOPY : null,
-            relation));
+            relation),
+        events);
   }
 }

@@ -2,8 +2,11 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.EventsTopic;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
@@ -21,19 +24,41 @@ final class EventsWriter {
    */
   record Owed(long from, long to, boolean lost) {}
 
-  /** If {@code handedOver}, its table has moved, and another lane writes the events. */
-  record Saved(@Nullable Owed owed, boolean handedOver, @Nullable Lost lost) {}
+  /**
+   * @param handedOver whether its table has moved, and another lane writes the events
+   * @param awaited its parents' topic, which lacks its events until it has moved
+   */
+  record Saved(
+      @Nullable Owed owed,
+      boolean handedOver,
+      @Nullable Lost lost,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventsTopic awaited) {}
 
   /**
-   * A table with no copy whose history was lost. It may be gone before a start brings its topic.
+   * A table whose history was lost. It may be gone before a start brings its events topic.
+   *
+   * @param seqBase the lanes of the next history count from there
    */
-  record Lost(Capture table, long seqBase) {}
+  record Lost(Capture table, long seqBase) {
+    Lane events() {
+      return new Lane(requireNonNull(table.events()).capture(table), 0);
+    }
+
+    /** For a table that has no lane. A namesake's first record lies above the base. */
+    void announceEnd(ShardContext shard) {
+      EventsGap gap = new EventsGap(seqBase, shard.pos(), 0, shard.pos());
+      shard.output.gap(shard.stamp(events()), gap, RecordFlags.LAST);
+      shard.emitted++;
+      shard.mustSave = true;
+    }
+  }
 
   private final LaneState lane;
   private final HeldRecord held;
   private @Nullable Owed owed;
   private boolean isHandedOver;
   private @Nullable Lost lost;
+  private @Nullable EventsTopic awaited;
 
   /** Whether the lane's events have become {@link Events.Missing} in the present transaction. */
   private boolean hasStopped;
@@ -43,14 +68,15 @@ final class EventsWriter {
     owed = saved == null ? null : saved.owed();
     isHandedOver = saved != null && saved.handedOver();
     lost = saved == null ? null : saved.lost();
+    awaited = saved == null ? null : saved.awaited();
     held = new HeldRecord((to, change, ending) -> lane.shard.output.event(to, change, ending));
   }
 
   /** Null if there is nothing to save. */
   @Nullable Saved save() {
-    return owed == null && !isHandedOver && lost == null
+    return owed == null && !isHandedOver && lost == null && awaited == null
         ? null
-        : new Saved(owed, isHandedOver, lost);
+        : new Saved(owed, isHandedOver, lost, awaited);
   }
 
   boolean hasTopic() {
@@ -65,6 +91,40 @@ final class EventsWriter {
     return owed != null;
   }
 
+  /** The table has these parents now, and its events go where they say. */
+  void redirect(Redirect parents) {
+    if (parents.awaitsMove() && lane.events().following()) {
+      await(parents.events());
+    } else {
+      goTo(parents.events());
+    }
+  }
+
+  void await(@Nullable EventsTopic topic) {
+    awaited = lane.index == 0 ? topic : null;
+    lane.shard.mustSave |= awaited != null;
+  }
+
+  /**
+   * No move will bring the table to the topic that it has awaited, so this lane tells that of the
+   * gap. With {@code returns}, its changes then go where they did.
+   */
+  void leaveAwaited(boolean returns) {
+    if (awaited != null) {
+      EventsTopic own = lane.eventsTopic();
+      goTo(awaited);
+      awaited = null;
+      if (returns) {
+        lane.redirectEvents(own);
+      }
+    }
+  }
+
+  /** Only a start decides whether the table is copied. */
+  private void goTo(@Nullable EventsTopic topic) {
+    lane.redirectEvents(topic == null ? null : topic.withOnly(!lane.table().capture().isCopied()));
+  }
+
   /** With neither image it is a truncate. */
   void change(@Nullable Slice before, @Nullable Slice after) {
     Lane to = requireNonNull(lane.table().events());
@@ -74,6 +134,7 @@ final class EventsWriter {
       return;
     }
     pay(to);
+    lane.shard.writtenEvents++;
     held.hold(lane.shard.stamp(to), lane.output.emitter.earlyChange(before, after));
   }
 
@@ -131,14 +192,14 @@ final class EventsWriter {
       if (to == null || isHandedOver) {
         // A lane that takes up an events topic later announces a gap of its own.
         owed = null;
-      } else if (!(lane.work() instanceof Work.Retired) || lane.generation() == lane.shard.pos()) {
-        // The topic of a table that has ended stands still until a namesake comes.
+      } else if (!(lane.work() instanceof Work.Retired)
+          || lane.generation() == lane.shard.pos()
+          || owed.lost) {
+        // Unless it has lost records, an ended table's topic stands still until a namesake comes.
         pay(to);
       }
-    } else if (owed != null && lost != null && lane.work() instanceof Work.Retired) {
-      lane.output.emitter.raiseEarlySeq(lost.seqBase);
-      pay(new Lane(requireNonNull(lost.table.events()).capture(lost.table), 0));
-      lost = null;
+    } else if (lane.work() instanceof Work.Retired) {
+      payForLostHistory();
     }
     lost = lane.hasTable() ? null : lost;
     held.release(RecordFlags.LAST);
@@ -146,8 +207,19 @@ final class EventsWriter {
 
   /** The table's next placement may write from this transaction on, and has higher seqs. */
   void handOver() {
+    isHandedOver |= lost != null && !lane.hasTable();
     release();
-    isHandedOver = lane.writesEvents();
+    payForLostHistory();
+    isHandedOver |= lane.writesEvents();
+  }
+
+  private void payForLostHistory() {
+    if (owed != null && lost != null) {
+      lane.output.emitter.raiseEarlySeq(lost.seqBase);
+      pay(lost.events());
+      held.release(RecordFlags.LAST);
+      lost = null;
+    }
   }
 
   private void pay(Lane to) {

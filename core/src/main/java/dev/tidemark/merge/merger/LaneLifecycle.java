@@ -7,6 +7,7 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Tombstone;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,8 @@ final class LaneLifecycle {
     obey(lane, mark);
     if (watched != null && watched.latest() != null && lane.follows(watched.relation())) {
       SourceChanges.altered(
-          lane, new Entry.Altered(0, watched.relation(), watched.latest(), false));
+          lane,
+          new Entry.Altered(0, watched.relation(), watched.latest(), false, watched.redirects()));
     }
   }
 
@@ -178,10 +180,6 @@ final class LaneLifecycle {
         lane.note(new Events.Block(relation));
         return;
       }
-      if (!lane.writesEvents()) {
-        // The loss has not made its events jump, as it had no topic for them then.
-        lane.eventsWriter.skipStrays();
-      }
     }
     if (lane.events().following() && !lane.isOf(relation)) {
       // No table takes a name before the last has left it, so the log is wrong about one of them.
@@ -192,6 +190,7 @@ final class LaneLifecycle {
         lane.move(Work.Step.REOPEN);
       }
       lane.follow(created.capture(), new Events.Birth(relation, created.late(), created.renamed()));
+      lane.eventsWriter.await(created.awaited());
       lane.output.jumpEarly();
       lane.output.describe(created.capture());
     }
@@ -248,7 +247,7 @@ final class LaneLifecycle {
     }
     LaneState.Watch watch = lane.watch();
     if (watch == null || watch.relation() != relation) {
-      lane.setWatch(new LaneState.Watch(relation, lane.shard.pos(), null));
+      lane.setWatch(new LaneState.Watch(relation, lane.shard.pos(), null, List.of()));
     }
   }
 

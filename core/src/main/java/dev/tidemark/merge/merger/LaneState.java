@@ -3,6 +3,8 @@ package dev.tidemark.merge.merger;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -13,6 +15,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.output.Lane;
 import dev.tidemark.source.Description;
 import java.util.List;
@@ -34,11 +37,14 @@ final class LaneState {
    * The log has had no gap since {@code pos}.
    *
    * @param latest what it has last said about this relation since; null if nothing
+   * @param redirects those that came with {@code latest}
    */
   record Watch(
       long relation,
       long pos,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Description latest) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Description latest,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Redirect> redirects) {}
 
   /**
    * The table with what is derived from it for each change.
@@ -215,6 +221,11 @@ final class LaneState {
   void note(Events.Fact fact) {
     long from = events.eventsTo(shard.pos());
     Events.Outcome outcome = events.after(fact, shard.pos());
+    if (fact == Events.Simple.MOVE) {
+      eventsWriter.await(null);
+    } else if (!outcome.next().following()) {
+      eventsWriter.leaveAwaited(false);
+    }
     // What a saved lane says of its events then holds up to the last commit.
     shard.mustSave |= outcome.next().getClass() != events.getClass();
     if (!(events instanceof Events.Missing) && outcome.next() instanceof Events.Missing) {
@@ -304,7 +315,15 @@ final class LaneState {
 
   /** Where its events go from here on, the earlier ones are lacking. */
   private void announceOtherEvents(@Nullable EventsTopic next) {
+    if (next != null && !writesEvents() && output.count() instanceof Count.Lost) {
+      // The loss has not made its events jump, as it had no topic for them then.
+      eventsWriter.skipStrays();
+    }
     if (table != null && !EventsTopic.areSame(table.capture().events(), next)) {
+      if (writesEvents()) {
+        // The rest of this transaction goes elsewhere.
+        eventsWriter.release();
+      }
       announceGap(0, shard.pos());
     }
   }

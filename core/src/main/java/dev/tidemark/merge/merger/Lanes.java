@@ -6,6 +6,7 @@ import dev.tidemark.merge.window.WindowStore;
 import dev.tidemark.merge.window.Windows;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -20,7 +22,7 @@ import java.util.stream.Stream;
 /** One shard's lanes, by their placement and by their relations. */
 final class Lanes {
   private final ShardContext shard;
-  private final Map<Placement.Slot, LaneState> bySlot = new TreeMap<>();
+  private final NavigableMap<Placement.Slot, LaneState> bySlot = new TreeMap<>();
   private final Map<Long, List<LaneState>> byRelation = new HashMap<>();
   private boolean indexed;
 
@@ -45,6 +47,12 @@ final class Lanes {
     // one that names a single lane.
     return lane != null
         && (lane.hasTable() || lane.output.isInherited() || lane.placement.equals(placement));
+  }
+
+  boolean hasAnyOf(TableName name) {
+    sweep();
+    Placement.Slot first = bySlot.ceilingKey(new Placement.Slot(new Placement.Id(name, 0), 0));
+    return first != null && first.id().table().equals(name);
   }
 
   LaneState of(Placement placement, int index) {

@@ -36,6 +36,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final ShardGap gap;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final RollCalls rollCalls = new RollCalls();
+  private List<EventsWriter.Lost> endedEvents;
   private @Nullable Entry merging;
   private long changes;
   private boolean pausesUnreported;
@@ -55,6 +56,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     siblings = new Siblings(lanes, this::apply);
     gap = new ShardGap(state.gap());
     changes = state.changes();
+    endedEvents = state.endedEvents();
     lanes.all().stream().filter(lane -> lane.eventsWriter.owes()).forEach(LaneState::touch);
   }
 
@@ -89,9 +91,24 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     eventful |= !tables.isEmpty();
   }
 
-  /** Brings a forgotten lane back as it ended. Call {@link #damage} next. */
-  public void recall(Lane ended) {
-    Tombstones.recall(lanes.of(ended.capture().placement(), ended.index()), ended);
+  /**
+   * Brings a forgotten lane back as it ended. Call {@link #damage} next.
+   *
+   * @param lostEvents its events topic, if that has lost records too
+   */
+  public void recall(Lane ended, @Nullable EventsTopic lostEvents) {
+    Tombstones.recall(lanes.of(ended.capture().placement(), ended.index()), ended, lostEvents);
+  }
+
+  /**
+   * Brings a forgotten lane back as retired, unless its name has another. It is for {@link
+   * #lostEvents}.
+   */
+  public void recallForEvents(Lane ended) {
+    Placement table = ended.capture().placement();
+    if (!lanes.hasAnyOf(table.table())) {
+      apply(lanes.of(table, 0), lane -> Tombstones.recallForEvents(lane, ended));
+    }
   }
 
   public boolean has(Placement table, int lane) {
@@ -138,6 +155,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       case Entry.Begin begin -> {
         shard.transaction = begin;
         rollCalls.begin(begin);
+        if (!endedEvents.isEmpty()) {
+          endedEvents.forEach(table -> table.announceEnd(shard));
+          endedEvents = List.of();
+        }
       }
       case Entry.Row row -> row(row);
       case Entry.Commit _ -> release();
@@ -214,7 +235,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         List.copyOf(shard.pausedTables),
         gap.save(),
         saved,
-        shard.numberedAbove);
+        shard.numberedAbove,
+        endedEvents);
   }
 
   public ShardProgress report(long pos, boolean full) {
@@ -271,6 +293,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   public long emitted() {
     return shard.emitted;
+  }
+
+  /** How many changes this run has made for events topics. */
+  public long writtenEvents() {
+    return shard.writtenEvents;
   }
 
   public Path spillDirectory() {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.merge.window.WindowArchive;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param gap the latest stretch of the log that tables with no lane have missed
  * @param numberedAbove records up to this position have no number, as they may have been sent
  *     without
+ * @param endedEvents the tables that have ended with a lost history, and owe a gap record
  */
 public record MergerState(
     int epoch,
@@ -34,7 +36,9 @@ public record MergerState(
         List<TableName> pausedTables,
     LaneProgress.@Nullable Gap gap,
     List<SavedLane> lanes,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long numberedAbove) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long numberedAbove,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<EventsWriter.Lost> endedEvents) {
 
   public static final MergerState EMPTY = blank(0, false, List.of(), 0);
 
@@ -50,12 +54,41 @@ public record MergerState(
         List.of(),
         gap,
         debts.stream().map(debt -> debt.lane(seqBase)).toList(),
-        0);
+        0,
+        List.of());
   }
 
   public MergerState pausing(List<TableName> tables) {
     return new MergerState(
-        epoch, transaction, changes, emitted, paused, tables, gap, lanes, numberedAbove);
+        epoch,
+        transaction,
+        changes,
+        emitted,
+        paused,
+        tables,
+        gap,
+        lanes,
+        numberedAbove,
+        endedEvents);
+  }
+
+  /** For a blank one. These tables get no lane again, so it gives their events topics the gap. */
+  public MergerState ending(List<Capture> tables, long seqBase) {
+    List<EventsWriter.Lost> ended =
+        tables.stream()
+            .map(table -> new EventsWriter.Lost(table, table.placement().baseAfter(seqBase)))
+            .toList();
+    return new MergerState(
+        epoch,
+        transaction,
+        changes,
+        emitted,
+        paused,
+        pausedTables,
+        gap,
+        lanes,
+        numberedAbove,
+        ended);
   }
 
   /** With only the lanes that differ from those. Empty if half do, or if one of those has gone. */
@@ -84,7 +117,16 @@ public record MergerState(
 
   private MergerState withLanes(List<SavedLane> others) {
     return new MergerState(
-        epoch, transaction, changes, emitted, paused, pausedTables, gap, others, numberedAbove);
+        epoch,
+        transaction,
+        changes,
+        emitted,
+        paused,
+        pausedTables,
+        gap,
+        others,
+        numberedAbove,
+        endedEvents);
   }
 
   /** Whether a mark has made or moved any of its lanes. */

@@ -56,6 +56,9 @@ final class ShardContext {
   /** Counts the seqs handed out, so that a replay can be checked against the first run. */
   long emitted;
 
+  /** How many changes this run has made for events topics. */
+  long writtenEvents;
+
   ShardContext(
       int index,
       StagingReader staging,

@@ -97,7 +97,8 @@ final class SourceChanges {
     if (watch != null && watch.relation() == relation) {
       if (lane.events().left(Events.Departure.AWAITED)) {
         // The move's mark ends the former lanes, so it must not be void here.
-        lane.setWatch(new LaneState.Watch(relation, watch.pos(), altered.now()));
+        lane.setWatch(
+            new LaneState.Watch(relation, watch.pos(), altered.now(), altered.redirects()));
         return;
       }
       lane.setWatch(null);
@@ -109,6 +110,7 @@ final class SourceChanges {
       noteDeparture(lane, altered);
     }
     if (hasName) {
+      redirectEvents(lane, altered);
       if (outdatesItsApproval(lane, altered)) {
         lane.stop(LaneStarter.SHAPE_CHANGED);
       }
@@ -137,6 +139,23 @@ final class SourceChanges {
         && !(lane.output.count() instanceof Count.Lost)) {
       // What the operator was to decide has gone with the table.
       lane.move(Work.Step.REOPEN);
+    }
+  }
+
+  /**
+   * A table's events go where its new parents say from here on. Only its first lane heeds that, as
+   * a relay with another config may have told the others.
+   */
+  private static void redirectEvents(LaneState lane, Entry.Altered altered) {
+    if (lane.index != 0 || !lane.isOf(altered.relation()) || lane.work() instanceof Work.Retired) {
+      return;
+    }
+    if (altered.now() instanceof Description.Usable(Shape now)
+        && !now.parents().equals(lane.table().capture().shape().parents())) {
+      lane.eventsWriter.leaveAwaited(true);
+      altered.redirects().stream()
+          .filter(redirect -> redirect.version() == lane.placement.version())
+          .forEach(lane.eventsWriter::redirect);
     }
   }
 

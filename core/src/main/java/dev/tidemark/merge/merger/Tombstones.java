@@ -7,6 +7,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
@@ -14,6 +15,7 @@ import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Lane;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Trades a dropped table's lane for its {@link Tombstone}, and back. */
 final class Tombstones {
@@ -86,7 +88,7 @@ final class Tombstones {
    * Kafka may have lost the records that emptied its topic, and only a lane with a capture can emit
    * those again. Rows that were left may be the only copy, so such a lane is given no means to.
    */
-  static void recall(LaneState lane, Lane ended) {
+  static void recall(LaneState lane, Lane ended, @Nullable EventsTopic lostEvents) {
     LaneProgress last = requireNonNull(ended.lastReport()).lanes().getFirst();
     if (lane.hasTable() || last.settings() == null || last.leavesRows()) {
       return;
@@ -96,8 +98,17 @@ final class Tombstones {
         Tombstone.of(lane.placement, List.of())
             .raised(lane.index, last.seq(), last.earlySeq(), true));
     lane.output.setCapture(ended.capture());
-    lane.setTable(ended.capture());
+    lane.setTable(ended.capture().withEvents(lostEvents));
     Damage.oweRowsAgain(lane.output);
+  }
+
+  /** Kafka has lost events of it, and only a lane can write the gap record and count that. */
+  static void recallForEvents(LaneState lane, Lane ended) {
+    LaneProgress last = requireNonNull(ended.lastReport()).lanes().getFirst();
+    revive(lane, last.raiseAsEnded(Tombstone.of(lane.placement, List.of())));
+    lane.setTable(ended.capture().withEvents(last.events()));
+    lane.note(Events.Simple.RETIRE);
+    lane.move(new Work.Retired(false, false));
   }
 
   /** A lane that was not forgotten is at or beyond the tombstone, and stays as it is. */

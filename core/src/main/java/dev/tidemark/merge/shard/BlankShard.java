@@ -1,6 +1,7 @@
 package dev.tidemark.merge.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
@@ -10,11 +11,13 @@ import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +62,8 @@ public final class BlankShard {
     JournalPosition at = new JournalPosition(offset, binding.epoch(), boot, Cursor.after(pos));
     MergerState state =
         MergerState.blank(binding.epoch(), last.paused(), debts, binding.history().seqBase())
-            .pausing(pausedTables(last));
+            .pausing(pausedTables(last))
+            .ending(cutOff(ended, debts), binding.history().seqBase());
     List<LaneProgress> lanes = new ArrayList<>();
     for (Lane lane : ended) {
       ShardProgress own = requireNonNull(lane.lastReport());
@@ -68,6 +72,22 @@ public final class BlankShard {
     }
     debts.forEach(debt -> report(debt, lanes));
     store(log, at, state, binding, last.blank(binding.epoch(), pos == 0 ? 0 : last.pos(), lanes));
+  }
+
+  /** The tables with an events topic that end with an error, and leave no debt to tell it so. */
+  private static List<Capture> cutOff(List<Lane> ended, List<Debt> debts) {
+    Set<TableName> owing = debts.stream().map(debt -> debt.capture().name()).collect(toSet());
+    List<Capture> tables = new ArrayList<>();
+    for (Lane lane : ended) {
+      LaneProgress last = requireNonNull(lane.lastReport()).lanes().getFirst();
+      if (lane.index() == 0
+          && last.events() != null
+          && last.error() != null
+          && !owing.contains(lane.capture().name())) {
+        tables.add(lane.capture().withEvents(last.events()));
+      }
+    }
+    return tables;
   }
 
   /**
@@ -112,7 +132,8 @@ public final class BlankShard {
             pausedTables(other),
             other.gap(),
             List.of(),
-            0),
+            0,
+            List.of()),
         binding,
         null);
   }

@@ -8,10 +8,14 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Tells each lane that Kafka has lost records of it, even one that the shard has forgotten. */
@@ -26,16 +30,26 @@ final class HoleNotices {
       Holes holes, List<Placement> started, Merger merger, ShardLog log, boolean isReplay) {
     Set<Placement> damaged = new LinkedHashSet<>(started);
     damaged.removeIf(table -> !holes.tables().contains(table.table().toString()));
-    for (Lane ended : log.forgotten()) {
+    List<Lane> forgotten = log.forgotten();
+    Map<TableName, Integer> lastVersions = new HashMap<>();
+    for (Lane ended : forgotten) {
+      lastVersions.merge(ended.capture().name(), ended.capture().placement().version(), Math::max);
+    }
+    for (Lane ended : forgotten) {
       Placement table = ended.capture().placement();
       ShardProgress last = requireNonNull(ended.lastReport());
-      if (holes.topics().contains(table.topic()) && last.lanes().getFirst().seq() > 0) {
-        merger.recall(ended);
-        damaged.add(table);
-      }
       EventsTopic events = last.lanes().getFirst().events();
       boolean lacksEvents =
           events == null ? holes.inEarly() : holes.topics().contains(events.topic());
+      // A later placement may have gone on in the same partition, with higher seqs.
+      boolean isLast = Objects.equals(lastVersions.get(table.table()), table.version());
+      EventsTopic lostEvents = lacksEvents && isLast && ended.index() == 0 ? events : null;
+      if (holes.topics().contains(table.topic()) && last.lanes().getFirst().seq() > 0) {
+        merger.recall(ended, lostEvents);
+        damaged.add(table);
+      } else if (lostEvents != null) {
+        merger.recallForEvents(ended);
+      }
       if (lacksEvents && !isReplay && !merger.has(table, ended.index())) {
         announceLostEarly(ended, last, log.output());
       }

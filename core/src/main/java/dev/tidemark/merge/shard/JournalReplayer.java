@@ -26,6 +26,11 @@ import java.util.List;
  * </pre>
  */
 final class JournalReplayer implements AutoCloseable {
+  /**
+   * A commit is due after so many events. With one more step and one more batch, they stay below
+   * what an events topic's seq skips after a loss.
+   */
+  static final long EVENTS_PER_COMMIT = 100_000;
 
   private enum Phase {
     REFILL,
@@ -160,7 +165,8 @@ final class JournalReplayer implements AutoCloseable {
       fetch(waitMillis);
     }
     boolean slow = false;
-    while (!waiting.isEmpty() && !slow && !awaitsSave()) {
+    long lastEvent = merger.writtenEvents() + EVENTS_PER_COMMIT;
+    while (!waiting.isEmpty() && !slow && !awaitsSave() && merger.writtenEvents() < lastEvent) {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
       Sequencer.Listener listener = phase == Phase.REFILL ? this::refill : merge;

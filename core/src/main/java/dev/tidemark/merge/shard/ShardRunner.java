@@ -54,6 +54,7 @@ public final class ShardRunner implements AutoCloseable {
   private volatile Consumer<TableEvent> listener = _ -> {};
   private JournalPosition reported;
   private long committedEmitted;
+  private long committedEvents;
   private long committedSourceMillis;
   private long uncommittedMillis;
   private boolean hasState;
@@ -146,7 +147,9 @@ public final class ShardRunner implements AutoCloseable {
         nowMillis >= committedMillis + gapMillis
             || replayer.commitMillis() >= committedSourceMillis + gapMillis + BEHIND_MILLIS;
     if (replayer.isAtRest()
-        && ((isDue && nowMillis >= committedMillis + COMMIT_MILLIS) || replayer.awaitsSave())) {
+        && ((isDue && nowMillis >= committedMillis + COMMIT_MILLIS)
+            || replayer.awaitsSave()
+            || hasManyEvents())) {
       commit(replayer.here(), nowMillis);
     }
     commitPartIfDue(nowMillis);
@@ -243,15 +246,21 @@ public final class ShardRunner implements AutoCloseable {
   private void commitPartIfDue(long nowMillis) {
     if (!replayer.mayCommitPart() || merger.emitted() == committedEmitted) {
       uncommittedMillis = nowMillis;
-    } else if (nowMillis - uncommittedMillis >= log.patienceMillis() && hasState) {
+    } else if ((nowMillis - uncommittedMillis >= log.patienceMillis() || hasManyEvents())
+        && hasState) {
       commitPart(nowMillis);
     }
+  }
+
+  private boolean hasManyEvents() {
+    return merger.writtenEvents() - committedEvents >= JournalReplayer.EVENTS_PER_COMMIT;
   }
 
   private void commitPart(long nowMillis) {
     // A state from inside a transaction cannot be continued.
     log.commitPart(replayer.place().encode());
     committedEmitted = merger.emitted();
+    committedEvents = merger.writtenEvents();
     uncommittedMillis = nowMillis;
     commitIsOwed = true;
   }
@@ -291,6 +300,7 @@ public final class ShardRunner implements AutoCloseable {
         states.encode(checkpoint),
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();
+    committedEvents = merger.writtenEvents();
     committedMillis = nowMillis;
     committedSourceMillis = replayer.commitMillis();
     commitIsOwed = false;

@@ -15,6 +15,7 @@ import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -101,10 +102,11 @@ public sealed interface Mark {
    *
    * @param late whether it may have had changes under this name that the log lacks
    * @param renamed whether it comes from another name. With neither, it has never had a row.
-   * @param afterALoss whether the name had a table when a history was lost. A lane that has not
-   *     heard of that one may have missed its changes.
+   * @param afterALoss whether the name had a table when a history was lost, or its events are
+   *     leaving another shard. A lane that has heard of no table then announces a gap from 0.
    * @param namesake what is left of an earlier table of this name
    * @param describedAfter as in a {@link Start}, if the coordinator wrote it for a table that moves
+   * @param awaited its parents' events topic, if that is for the lanes of a later move
    */
   record Created(
       Capture capture,
@@ -112,8 +114,20 @@ public sealed interface Mark {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean afterALoss,
       @Nullable Tombstone namesake,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long describedAfter)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long describedAfter,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventsTopic awaited)
       implements ForTable {
+    /** One that awaits no events topic. */
+    public Created(
+        Capture capture,
+        boolean late,
+        boolean renamed,
+        boolean afterALoss,
+        @Nullable Tombstone namesake,
+        long describedAfter) {
+      this(capture, late, renamed, afterALoss, namesake, describedAfter, null);
+    }
+
     public Created(
         Capture capture,
         boolean late,

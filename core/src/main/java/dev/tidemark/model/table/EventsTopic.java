@@ -32,8 +32,12 @@ public record EventsTopic(
 
   /** For a table that has its own topic too. */
   public EventsTopic besideACopy() {
+    return withOnly(false);
+  }
+
+  public EventsTopic withOnly(boolean isOnly) {
     return new EventsTopic(
-        topic, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline, false);
+        topic, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline, isOnly);
   }
 
   /** As if the events were a table with one lane, in the shard of this table's first. */

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param carry the latest that verify has found
  * @param suspects null unless it has left rows whose table a new epoch did not find under its name
  * @param eventsTopics each events topic that it has asked for, as {@link EventsTopic#placement}
+ * @param births of those of its relations that have arrived in several shards
  */
 public record TableRecord(
     int version,
@@ -46,7 +47,9 @@ public record TableRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Carry carry,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Suspects suspects,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Placement> eventsTopics) {
+        List<Placement> eventsTopics,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Birth> births) {
 
   /**
    * The rows in the table's topic are of this relation, attached like this.
@@ -105,6 +108,7 @@ public record TableRecord(
         0,
         null,
         null,
+        List.of(),
         List.of());
   }
 
@@ -132,6 +136,7 @@ public record TableRecord(
               0,
               null,
               null,
+              List.of(),
               List.of());
     }
     return record.buried(placements.getLast());
@@ -205,7 +210,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   public TableRecord withTopic(String topic) {
@@ -226,7 +232,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   /** Stored before the mark, so that a move is either on record by then or counts from above it. */
@@ -246,7 +253,8 @@ public record TableRecord(
         Math.max(freshBase, seqBase),
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   public TableRecord withRelation(long relation) {
@@ -269,7 +277,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   public TableRecord with(@Nullable Admission latest) {
@@ -288,7 +297,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   /** Whether only this record could tell a namesake how its topic's keys are dealt out. */
@@ -312,7 +322,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   public TableRecord withSinkKey(@Nullable SinkKey latest) {
@@ -331,7 +342,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   /** For a start with this capture. */
@@ -389,7 +401,44 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        all.stream().distinct().toList());
+        all.stream().distinct().toList(),
+        births);
+  }
+
+  /** The one that stands for this arrival: an earlier relay's, if that has come as far. */
+  public Birth birth(Birth own) {
+    return births.stream()
+        .filter(known -> known.isOfSameTable(own) && known.pos() >= own.pos())
+        .findFirst()
+        .orElse(own);
+  }
+
+  public TableRecord recording(Birth own) {
+    return births.contains(birth(own))
+        ? this
+        : withBirths(
+            Stream.concat(births.stream().filter(one -> !one.isOfSameTable(own)), Stream.of(own))
+                .toList());
+  }
+
+  private TableRecord withBirths(List<Birth> all) {
+    return new TableRecord(
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        dealing,
+        sinkKey,
+        freshBase,
+        carry,
+        suspects,
+        eventsTopics,
+        all);
   }
 
   public TableRecord withCarry(Carry latest) {
@@ -408,7 +457,8 @@ public record TableRecord(
         freshBase,
         latest,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   /** As {@link Admission#laneColumns}; empty if none are on record. */
@@ -420,7 +470,8 @@ public record TableRecord(
   public TableRecord withoutRelations() {
     return with(isBuried() ? List.of() : List.of(0L))
         .with(admission == null ? null : new Admission(0, null, admission.laneColumns()))
-        .suspecting(null);
+        .suspecting(null)
+        .withBirths(List.of());
   }
 
   /** Null once the rows that its name had left are gone. Suspects keep it from being buried. */
@@ -441,7 +492,8 @@ public record TableRecord(
         freshBase,
         carry,
         latest,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   public boolean hasSuspectsInItsTopic() {
@@ -476,7 +528,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births.stream().filter(one -> left.contains(one.relation())).toList());
   }
 
   /**
@@ -501,7 +554,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   /** For a name that has just moved, and has left these rows in its new topic before. */
@@ -530,7 +584,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   private TableRecord with(List<Long> others) {
@@ -549,7 +604,8 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 
   private TableRecord with(Tombstone dead) {
@@ -568,6 +624,7 @@ public record TableRecord(
         freshBase,
         carry,
         suspects,
-        eventsTopics);
+        eventsTopics,
+        births);
   }
 }

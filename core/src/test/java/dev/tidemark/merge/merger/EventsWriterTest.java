@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Redirect;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.recovery.Bases;
 import dev.tidemark.source.Description;
@@ -30,6 +34,10 @@ class EventsWriterTest {
       PLAIN.withEvents(
           new EventsTopic("t.events", false, Format.JSON, false, false, false, null, false));
   private static final Capture NAMESAKE = Samples.namesakeOf(TABLE);
+  private static final Shape ATTACHED =
+      PLAIN
+          .shape()
+          .withAttachment(new Attachment(5, "s", false, true, List.of(new TableName("a", "root"))));
   private static final Entry DROP =
       new Entry.Altered(1, TABLE.shape().relation(), new Description.Dropped(), false);
 
@@ -161,6 +169,57 @@ class EventsWriterTest {
   }
 
   @Test
+  void anAttachedTablesChangesAreEventsFromTheAttachOn() {
+    shard.goLiveWithARow(PLAIN);
+    shard.commit(redirected(ATTACHED));
+    long attachedPos = shard.pos;
+    shard.reopen();
+    shard.insert(TABLE);
+
+    assertThat(shard.events).containsExactly(gap(1, 0, attachedPos), "INSERT 2");
+  }
+
+  static Stream<Entry> waysToLeaveAParent() {
+    Shape plain = PLAIN.shape();
+    return Stream.of(
+        DROP, new Entry.Altered(1, plain.relation(), new Description.Usable(plain), false));
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysToLeaveAParent")
+  void aTableThatLeavesItsParentBeforeItsMoveToAnotherShardGivesThatTopicAGapRecord(Entry leaving) {
+    shard.goLiveWithARow(PLAIN);
+    shard.commit(redirected(ATTACHED, true));
+    shard.reopen();
+    shard.insert(PLAIN);
+    shard.commit(leaving);
+    long leftPos = shard.pos;
+    shard.insert(PLAIN);
+
+    assertThat(shard.events).containsExactly(gap(1, 0, leftPos));
+  }
+
+  @Test
+  void ddlThatKeepsATablesParentsKeepsItsEventsTopicWhateverTheRelaysConfigSays() {
+    shard.goLiveWithARow(PLAIN);
+    shard.commit(redirected(PLAIN.shape()));
+
+    assertThat(shard.lane().events()).isNull();
+  }
+
+  @Test
+  void anAttachJustBeforeTheMarkOfAMoveHoldsForTheNewLane() {
+    shard.mark(new Mark.Revive(Tombstone.of(PLAIN.placement(), List.of()), true));
+    shard.mark(new Mark.Watch(PLAIN.placement(), PLAIN.shape().relation()));
+    long watchedPos = shard.pos;
+    shard.commit(redirected(ATTACHED));
+    shard.reopen();
+    shard.mark(new Mark.Created(PLAIN, false, false, false, null, watchedPos));
+
+    assertThat(shard.lane().events()).isEqualTo(TABLE.events());
+  }
+
+  @Test
   void theGapOfALossSurvivesATakeoverAndPassesAbortedSeqs() {
     shard.goLiveWithARow(TABLE);
     long lostPos = shard.pos;
@@ -196,5 +255,14 @@ class EventsWriterTest {
 
   private static String gap(long seq, long from, long to) {
     return "gap %d from %d to %d".formatted(seq, from, to);
+  }
+
+  private static Entry redirected(Shape now) {
+    return redirected(now, false);
+  }
+
+  private static Entry redirected(Shape now, boolean awaitsMove) {
+    List<Redirect> redirects = List.of(new Redirect(0, TABLE.events(), awaitsMove));
+    return new Entry.Altered(1, now.relation(), new Description.Usable(now), false, redirects);
   }
 }

@@ -25,6 +25,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
+import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.Output;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Shard 0 with a journal that a test writes, and owners that it starts. Ids equal positions. */
 final class ScriptedShard extends MutedOutput implements ShardLog {
@@ -64,6 +66,12 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   long commitMicros = 1;
 
   int earlyChanges;
+  final List<EventsGap> gapRecords = new ArrayList<>();
+
+  /** The most events that have awaited their commit at once. */
+  int mostOpenEvents;
+
+  private int openEvents;
   long plannedBytes;
   boolean trimsStaging;
   long pollsUpTo = Long.MAX_VALUE;
@@ -129,6 +137,15 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   void insertWithoutCommit(String value) {
     long number = cursor.betweenTransactions() ? 1 : cursor.entries() + 1;
     append(new Cursor(cursor.pos() + (number == 1 ? 1 : 0), number), row(number, value));
+  }
+
+  /** One batch with so many rows, which ends its transaction only if {@code commits}. */
+  void insertMany(int rows, boolean commits) {
+    long first = cursor.betweenTransactions() ? 1 : cursor.entries() + 1;
+    long pos = cursor.pos() + (first == 1 ? 1 : 0);
+    append(
+        commits ? Cursor.after(pos) : new Cursor(pos, first + rows - 1),
+        batch -> LongStream.range(first, first + rows).forEach(one -> row(one, "v").accept(batch)));
   }
 
   /** Opens a transaction with this mark. */
@@ -393,6 +410,7 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   @Override
   public void commitPart(byte[] newPlace) {
     place = newPlace;
+    openEvents = 0;
     afterCommit.forEach(Runnable::run);
     afterCommit.clear();
     committed.addAll(open);
@@ -434,6 +452,16 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   @Override
   public void early(Lane lane, Change change) {
     earlyChanges++;
+  }
+
+  @Override
+  public void event(Lane lane, Change change, RecordFlags ending) {
+    mostOpenEvents = Math.max(mostOpenEvents, ++openEvents);
+  }
+
+  @Override
+  public void gap(Lane lane, EventsGap gap, RecordFlags ending) {
+    gapRecords.add(gap);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 
 /** Carries decisions out. A table's record and topic come first, and only then its start mark. */
 final class DecisionWriter {
@@ -27,6 +29,7 @@ final class DecisionWriter {
   private final Cooldowns cooldowns;
   private final StartMarkGuard starts;
   private final Moves moves;
+  private final Function<Capture, Optional<Redirect>> redirects;
   private final Deque<PendingDecisions> waiting = new ArrayDeque<>();
 
   /** Decisions whose marks wait for their topics. */
@@ -40,7 +43,9 @@ final class DecisionWriter {
       FingerprintScanner fingerprintScanner,
       Cooldowns cooldowns,
       StartMarkGuard starts,
-      Moves moves) {
+      Moves moves,
+      Function<Capture, Optional<Redirect>> redirects) {
+    this.redirects = redirects;
     this.moves = moves;
     this.session = session;
     this.placements = placements;
@@ -115,7 +120,9 @@ final class DecisionWriter {
     List<Decision> decisions = pending.decisions().stream().map(this::refuseWithoutTopic).toList();
 
     publish(
-        starts.confirm(decisions, revivals(decisions)).stream().map(moves::review).toList(),
+        starts.confirm(decisions, revivals(decisions)).stream()
+            .map(one -> moves.review(one, redirects))
+            .toList(),
         nowMillis);
   }
 

@@ -164,6 +164,11 @@ record MovePlanner(
   }
 
   private List<Integer> ownShards(Placement placed) {
+    return ownShards(config, shards, placed);
+  }
+
+  /** Those that a table which moves is to have, unless it joins a family. */
+  static List<Integer> ownShards(Config config, int shards, Placement placed) {
     int asked = config.table(placed.table()).partitions();
     // A leaf's lanes were chosen for its whole family.
     int lanes = asked > 0 ? asked : placed.family() ? 1 : placed.lanes();

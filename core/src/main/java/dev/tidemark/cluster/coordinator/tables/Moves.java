@@ -8,8 +8,10 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
@@ -23,9 +25,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves tables. Each step follows from the catalog and the reports, so any coordinator can go on.
@@ -110,31 +112,39 @@ final class Moves {
   }
 
   /** In place of a confirmed start, a table that is leaving gets the lanes that take its events. */
-  Decision review(Decision decision) {
+  Decision review(Decision decision, Function<Capture, Optional<Redirect>> redirects) {
     if (!(decision.mark() instanceof Mark.Start start)
         || !placements.isLeaving(start.placement().table())) {
       return decision;
     }
     // The move may have begun before a lost history, in which these lanes had early records.
     Tombstone base = NewTablePlacer.namesake(start.placement(), null, start.seqBase(), true);
-    boolean late = !EventsTopic.areSame(formerEvents(start.placement()), start.capture().events());
+    // DDL may have given it yet other parents since its move began.
+    Optional<Redirect> redirect = redirects.apply(start.capture());
+    Capture capture =
+        redirect.map(Redirect::atOnce).map(start.capture()::withEvents).orElse(start.capture());
+    boolean late = !continuesItsEvents(capture);
+    EventsTopic awaited = redirect.map(Redirect::awaited).orElse(null);
     return new Decision(
         start.placement(),
-        new Mark.Created(start.capture(), late, false, false, base, start.describedAfter()),
+        new Mark.Created(capture, late, false, false, base, start.describedAfter(), awaited),
         0);
   }
 
   /**
-   * Where the lane that the table is leaving has reported to write its events. Only there have its
-   * earlier changes or their gap records gone.
+   * Whether the lane that the table is leaving has reported to write its events where the next one
+   * will. Only there are its earlier changes or their gap records, and partitions have no order.
    */
-  private @Nullable EventsTopic formerEvents(Placement next) {
-    Placement old = requireNonNull(placements.record(next.table())).earlier().getLast();
-    return progress.lanes(old).stream()
-        .filter(lane -> lane.lane() == 0)
-        .findFirst()
-        .map(LaneProgress::events)
-        .orElse(null);
+  private boolean continuesItsEvents(Capture next) {
+    Placement old = requireNonNull(placements.record(next.name())).earlier().getLast();
+    EventsTopic former =
+        progress.lanes(old).stream()
+            .filter(lane -> lane.lane() == 0)
+            .findFirst()
+            .map(LaneProgress::events)
+            .orElse(null);
+    return EventsTopic.areSame(former, next.events())
+        && (former == null || old.shards().getFirst().equals(next.placement().shards().getFirst()));
   }
 
   /**

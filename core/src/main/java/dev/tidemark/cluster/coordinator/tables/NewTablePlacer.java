@@ -5,9 +5,10 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Birth;
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,7 +43,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   }
 
   @Override
-  public Map<Arrival, Mark> admit(List<Arrival> tables, Runnable fence) {
+  public Map<Arrival, Mark> admit(List<Arrival> tables, long pos, Runnable fence) {
     List<Arrival> included =
         tables.stream().filter(table -> config.includes(table.shape().name())).toList();
     List<Optional<String>> objections =
@@ -58,7 +61,15 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
                 .toList(),
             false,
             fence);
-    Map<TableName, TableRecord> records = reserveEventsTopics(included);
+    ParentsEvents events = new ParentsEvents(config, shards, families);
+    boolean evolves = catalog.evolves();
+    BiFunction<TableRecord, Arrival, Birth> own =
+        (record, table) -> birth(record, table, pos, events, evolves);
+    Map<TableName, TableRecord> records =
+        update(
+            included,
+            table -> table.shape().name(),
+            (record, table) -> recording(record, own.apply(record, table), events));
     Map<TableName, Tombstone> tombstones = catalog.tombstones();
     long seqBase = seqBase();
     Map<Arrival, Mark> marks = new HashMap<>();
@@ -66,11 +77,12 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
       Arrival table = included.get(index);
       Placement placement = routes.get(index).placement();
       Tombstone buried = tombstones.get(placement.table());
-      EventsTopic events =
-          Optional.ofNullable(records.get(placement.table()))
-              .flatMap(record -> config.reservedEvents(record, table.parents()))
-              .orElse(null);
-      marks.put(table, mark(table, placement, events, objections.get(index), buried, seqBase));
+      // If this relay was held up, the name may have been buried and archived meanwhile.
+      TableRecord record =
+          records.getOrDefault(placement.table(), TableRecord.of(placement, false));
+      Birth birth = record.birth(own.apply(record, table));
+      marks.put(
+          table, mark(table, record, placement, birth, objections.get(index), buried, seqBase));
     }
     return marks;
   }
@@ -109,22 +121,60 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     return marks;
   }
 
-  /** Returns the records with those topics, or none if no table can have one. */
-  private Map<TableName, TableRecord> reserveEventsTopics(List<Arrival> tables) {
-    if (!config.eventsTopics().areWanted()) {
-      return Map.of();
+  @Override
+  public Function<Shape, List<Redirect>> redirects(List<Shape> altered) {
+    List<Shape> included = altered.stream().filter(one -> config.includes(one.name())).toList();
+    if (included.isEmpty() || !config.eventsTopics().areWanted()) {
+      return _ -> List.of();
     }
-    Map<TableName, List<Arrival>> byName =
-        tables.stream()
-            .collect(
-                Collectors.groupingBy(
-                    table -> table.shape().name(), TreeMap::new, Collectors.toList()));
+    ParentsEvents events =
+        new ParentsEvents(config, shards, new Families(config, shards, catalog.tables().values()));
+    Map<TableName, TableRecord> records =
+        update(included, Shape::name, (record, one) -> events.reserving(record, one.parents()));
+    return table -> {
+      TableRecord record = records.get(table.name());
+      return record == null ? List.of() : events.redirects(record, table.parents());
+    };
+  }
+
+  /** By this node's config. */
+  private Birth birth(
+      TableRecord record, Arrival table, long pos, ParentsEvents events, boolean evolves) {
+    List<TableName> parents = table.parents();
+    Optional<Redirect> redirect = events.ofNewLanes(record, parents);
+    return new Birth(
+        table.shape().relation(),
+        pos,
+        parents,
+        config.settings(record.name(), parents, List.of(), evolves),
+        redirect
+            .map(Redirect::atOnce)
+            .or(() -> config.reservedEvents(record, parents))
+            .orElse(null),
+        redirect.map(Redirect::awaited).orElse(null));
+  }
+
+  /** Its events topics come first, as the catalog may give them other names than were asked for. */
+  private TableRecord recording(TableRecord record, Birth birth, ParentsEvents events) {
+    TableRecord reserving =
+        config.reservingEvents(events.reserving(record, birth.parents()), birth.parents());
+    boolean isSpread = record.placement().shards().stream().distinct().count() > 1;
+    return isSpread && reserving.equals(record) ? record.recording(birth) : reserving;
+  }
+
+  /** Applies the change for each of the tables in turn, if its name has a record. */
+  private <T> Map<TableName, TableRecord> update(
+      List<T> tables,
+      Function<T, TableName> nameOf,
+      BiFunction<TableRecord, T, TableRecord> change) {
+    Map<TableName, List<T>> byName =
+        tables.stream().collect(Collectors.groupingBy(nameOf, TreeMap::new, Collectors.toList()));
     return catalog.update(
         byName.keySet(),
         (name, last) -> {
           TableRecord record = last;
-          for (Arrival table : byName.getOrDefault(name, List.of())) {
-            record = record == null ? null : config.reservingEvents(record, table.parents());
+          for (T table : byName.getOrDefault(name, List.of())) {
+            record = record == null ? null : change.apply(record, table);
           }
           return record;
         });
@@ -152,29 +202,40 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
 
   private Mark mark(
       Arrival table,
+      TableRecord record,
       Placement placement,
-      @Nullable EventsTopic events,
+      Birth birth,
       Optional<String> objection,
       @Nullable Tombstone buried,
       long seqBase) {
     Shape shape = table.shape();
     // A debezium lane marks the jump by itself, and can then still be exact.
-    boolean afresh = objection.isPresent() || config.table(shape.name()).format().hasTruncate();
+    boolean afresh = objection.isPresent() || birth.settings().format().hasTruncate();
     Tombstone namesake = namesake(placement, buried, seqBase, afresh);
     boolean afterALoss = buried != null && !buried.equals(namesake);
     if (objection.isPresent()) {
       return new Mark.Blocked(placement, shape.relation(), objection.get(), afterALoss, namesake);
     }
-    Settings settings =
-        config.settings(shape.name(), table.parents(), List.of(), catalog.evolves());
+    Settings settings = birth.settings();
+    // A consumer may skip the former lane's last gap record, if that lies in another partition.
+    boolean changesShard =
+        birth.events() != null
+            && !record
+                .placements()
+                .getFirst()
+                .shards()
+                .getFirst()
+                .equals(placement.shards().getFirst());
     return new Mark.Created(
         new Capture(
                 shape, placement, settings, List.of(), RowHashes.first(shape, placement, settings))
-            .withEvents(events),
+            .withEvents(birth.events()),
         table.past() == Arrival.Past.UNLOGGED,
         table.past() == Arrival.Past.ELSEWHERE,
-        afterALoss,
-        namesake);
+        afterALoss || changesShard,
+        namesake,
+        0,
+        birth.awaited());
   }
 
   @Override

@@ -8,7 +8,9 @@ import dev.tidemark.follow.journal.Halts;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Redirect;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Description;
@@ -26,7 +28,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the captured tables the same as the source's included ones. Whatever goes wrong with a
@@ -74,6 +76,10 @@ public final class TableReconciler implements AutoCloseable {
   private Set<Long> releasedRelations = Set.of();
   private List<TableName> names = List.of();
   private Token listedAfter = new Token(0, List.of());
+
+  /** As of the last look; null if no table is to have an events topic. */
+  private @Nullable ParentsEvents parentsEvents;
+
   private boolean hasListed;
   private boolean evolves;
   private long nextListMillis = Long.MIN_VALUE;
@@ -110,7 +116,14 @@ public final class TableReconciler implements AutoCloseable {
     moves = new Moves(placements, progress, sightings, departures, this::retirements, shards);
     decisionWriter =
         new DecisionWriter(
-            session, placements, topics, fingerprintScanner, cooldowns, starts, moves);
+            session,
+            placements,
+            topics,
+            fingerprintScanner,
+            cooldowns,
+            starts,
+            moves,
+            this::redirect);
     droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
 
     gateKeeper =
@@ -255,14 +268,26 @@ public final class TableReconciler implements AutoCloseable {
 
   private void reserveEventsTopics() {
     if (config.eventsTopics().areWanted()) {
-      placements.offer(
-          included.values().stream()
-              .filter(table -> placements.of(table.name()) != null)
-              .flatMap(table ->
-                  Stream.ofNullable(placements.record(table.name()))
-                      .map(record -> config.reservingEvents(record, table.parents())))
-              .toList());
+      ParentsEvents events = new ParentsEvents(config, shards, families());
+      parentsEvents = events;
+      List<TableRecord> revised = new ArrayList<>();
+      for (Listing table : included.values()) {
+        TableRecord record = placements.record(table.name());
+        if (record != null && placements.of(table.name()) != null) {
+          TableRecord own = config.reservingEvents(record, table.parents());
+          revised.add(record.leaving() == null ? own : events.reserving(own, table.parents()));
+        }
+      }
+      placements.offer(revised);
     }
+  }
+
+  /** For the lanes that a move gives this table. */
+  private Optional<Redirect> redirect(Capture table) {
+    TableRecord record = placements.record(table.name());
+    return parentsEvents == null || record == null
+        ? Optional.empty()
+        : parentsEvents.ofNewLanes(record, table.shape().parents());
   }
 
   private List<PendingTable> pendingTables() {

@@ -19,6 +19,7 @@ import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +45,7 @@ class MovesTest {
 
     Decision chosen =
         new Moves(placements, world, sightings, departures, null, 1)
-            .review(new Decision(next.placement(), start, 0));
+            .review(new Decision(next.placement(), start, 0), _ -> Optional.empty());
 
     assertThat(((Mark.Created) chosen.mark()).namesake().earlySeqs().getFirst())
         .isGreaterThan(BASE);
@@ -77,7 +78,7 @@ class MovesTest {
 
     shard.mark(
         new Moves(placements, progress, sightings, departures, null, 1)
-            .review(new Decision(next.placement(), shard.startOf(next), 0))
+            .review(new Decision(next.placement(), shard.startOf(next), 0), _ -> Optional.empty())
             .mark());
 
     assertThat(shard.events.stream().anyMatch(event -> event.startsWith("gap"))).isEqualTo(hasGap);
