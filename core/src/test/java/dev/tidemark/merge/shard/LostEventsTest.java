@@ -65,6 +65,8 @@ class LostEventsTest {
     long insertedPos = shard.cursor.pos();
     shard.drop();
     retire(Mark.Retire.Cause.GONE);
+    table.heartbeat();
+    shard.settle();
     if (isForgotten) {
       shard.mark(new Mark.Forget(shard.lane().raise(Tombstone.of(PLACEMENT, List.of(1L)))));
       shard.settle();

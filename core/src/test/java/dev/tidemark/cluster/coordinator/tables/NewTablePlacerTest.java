@@ -2,10 +2,15 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Redirect;
 import dev.tidemark.model.table.Shape;
@@ -13,8 +18,11 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Arrival;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a relay tells the lanes of a table that arrives, or that gets other parents. */
 class NewTablePlacerTest {
@@ -71,6 +79,37 @@ class NewTablePlacerTest {
     assertThat(arrive(IN_PARENT, 8, 101, PARENT).events().topic()).isEqualTo("p.parent.events");
   }
 
+  @Test
+  @KnownIssue("a partition that must move to other shards has a gap from its attach to its move")
+  void aDebeziumTableThatIsAttachedHasItsParentsEventsAtOnceWhicheverShardItIsIn() {
+    String settings = IN_PARENT + "output.format = 'debezium'";
+    List<Redirect> redirects = new ArrayList<>();
+    for (int shard = 0; shard < 2; shard++) {
+      Placement table = Samples.placement("p", "t" + shard, shard);
+      catalog.add(List.of(new Catalog.Route(7 + shard, table)));
+      Shape attached =
+          Samples.capture(table, Format.DEBEZIUM)
+              .shape()
+              .withAttachment(new Attachment(5, "s", false, true, PARENT));
+      redirects.addAll(placer(settings).redirects(List.of(attached)).apply(attached));
+    }
+
+    assertThat(redirects).noneMatch(Redirect::awaitsMove);
+  }
+
+  @Test
+  @KnownIssue("a partition that is refused from its birth gives its parent's topic no gap record")
+  void aPartitionThatIsRefusedAtItsBirthGivesItsParentsEventsTopicAGapRecord(@TempDir Path spills) {
+    Shape shape = new Shape(NAME, 7, 1, List.of(), List.of(), List.of());
+    Arrival table = new Arrival(shape, PARENT, Arrival.Past.NONE, "it is unlogged");
+    NewTablePlacer placer = new NewTablePlacer(config(IN_PARENT), catalog, 1);
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+
+    shard.mark(placer.admit(List.of(table), 100, () -> {}).get(table));
+
+    assertThat(shard.events).hasSize(1);
+  }
+
   private Capture arrive(String settings, long relation, long pos, List<TableName> parents) {
     Shape shape =
         new Shape(NAME, relation, 1, List.of(Samples.column("x", "int")), List.of(), List.of());
@@ -80,7 +119,11 @@ class NewTablePlacerTest {
   }
 
   private NewTablePlacer placer(String settings) {
-    String common = "name = 'p'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\nshards = 2\n";
-    return new NewTablePlacer(Config.parse(common + settings), catalog, 2);
+    return new NewTablePlacer(config(settings), catalog, 2);
+  }
+
+  private static Config config(String settings) {
+    return Config.parse(
+        "name = 'p'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\nshards = 2\n" + settings);
   }
 }
