@@ -9,6 +9,7 @@
 **Fix.** Such a lane follows a namesake that has an events topic, and stays failed. The gap record no longer depends on the cause: a lane writes it at the commit of any transaction in which its events have become missing.
 
 **Tried.** Writing it at once, as before. A rename into a free name is missing for a moment, between its alteration and its arrival, and would get a needless record.
+And writing it for every table that cannot be followed: a tester found that one which is granted just after its birth, before its first row, then got a record for nothing. Such a table now waits for its grant, as before.
 
 **Cost.** One more gap record where a table takes a name and cannot be followed at once.
 

@@ -13,9 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param parents the tables that it is a partition of, the nearest first
  * @param refusal why it cannot be followed, and the remedy
  * @param bytes its rough size; zero if that is not known
+ * @param lacksGrant whether Tidemark's role may not read it
  */
 public record Arrival(
-    Shape shape, List<TableName> parents, Past past, @Nullable String refusal, long bytes) {
+    Shape shape,
+    List<TableName> parents,
+    Past past,
+    @Nullable String refusal,
+    long bytes,
+    boolean lacksGrant) {
+  public Arrival(
+      Shape shape, List<TableName> parents, Past past, @Nullable String refusal, long bytes) {
+    this(shape, parents, past, refusal, bytes, false);
+  }
+
   public Arrival(Shape shape, List<TableName> parents, Past past, @Nullable String refusal) {
     this(shape, parents, past, refusal, 0);
   }

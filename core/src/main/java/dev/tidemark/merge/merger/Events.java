@@ -65,8 +65,11 @@ sealed interface Events {
   /** This relation has the name. With {@code renamed}, it takes it in this very transaction. */
   record Claim(long relation, boolean renamed) implements Fact {}
 
-  /** This relation takes the name here, and cannot be followed yet. */
-  record Block(long relation) implements Fact {}
+  /**
+   * This relation takes the name here, and cannot be followed yet. With {@code awaitsGrant}, the
+   * log will tell at the grant whether it has had any change.
+   */
+  record Block(long relation, boolean awaitsGrant) implements Fact {}
 
   /** This relation takes the name here, and each of its changes from here on is in the log. */
   record Birth(long relation, boolean late, boolean renamed) implements Fact {}
@@ -101,7 +104,7 @@ sealed interface Events {
                 case Missing missing when missing.claimant() != relation -> new Missing(to);
                 case Missing _, Joining _, Steady _ -> this;
               };
-          case Block(long relation) ->
+          case Block(long relation, _) ->
               isFreeFor(relation, pos)
                   ? new Missing(pos - 1, relation, 0)
                   : new Missing(to, isClaimedBy(relation) ? relation : 0, 0);

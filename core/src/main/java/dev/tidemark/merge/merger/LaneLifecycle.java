@@ -177,7 +177,7 @@ final class LaneLifecycle {
     if (lane.output.count() instanceof Count.Lost lost) {
       lane.stop(lost.reason());
       if (created.capture().events() == null) {
-        lane.note(new Events.Block(relation));
+        lane.note(new Events.Block(relation, false));
         return;
       }
     }
@@ -198,7 +198,7 @@ final class LaneLifecycle {
 
   private static void blocked(LaneState lane, Mark.Blocked blocked) {
     takeName(lane, blocked.relation(), blocked.afterALoss(), blocked.namesake());
-    lane.note(new Events.Block(blocked.relation()));
+    lane.note(new Events.Block(blocked.relation(), blocked.awaitsGrant()));
     if (!lane.work().awaitsOperator()) {
       lane.move(new Work.Failed(blocked.reason(), true, blocked.relation()));
     }

@@ -228,7 +228,12 @@ final class LaneState {
     }
     // What a saved lane says of its events then holds up to the last commit.
     shard.mustSave |= outcome.next().getClass() != events.getClass();
-    if (!(events instanceof Events.Missing) && outcome.next() instanceof Events.Missing) {
+    // A migration mostly grants its table before the first row, and then nothing has stopped.
+    boolean mayMissNothing =
+        fact instanceof Events.Block block && block.awaitsGrant() && !events.following();
+    if (!(events instanceof Events.Missing)
+        && outcome.next() instanceof Events.Missing
+        && !mayMissNothing) {
       eventsWriter.noteStop();
     }
     events = outcome.next();

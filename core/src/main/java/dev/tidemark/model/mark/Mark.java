@@ -143,13 +143,18 @@ public sealed interface Mark {
     }
   }
 
-  /** As {@link Created}, for a table that cannot be followed yet. Its lane has an open gap. */
+  /**
+   * As {@link Created}, for a table that cannot be followed yet. Its lane has an open gap.
+   *
+   * @param awaitsGrant whether it lacks a grant and has had no row, so that it may yet miss nothing
+   */
   record Blocked(
       Placement placement,
       long relation,
       String reason,
       boolean afterALoss,
-      @Nullable Tombstone namesake)
+      @Nullable Tombstone namesake,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsGrant)
       implements ForTable {}
 
   /**

@@ -122,7 +122,7 @@ class EventsWriterTest {
     Placement placement = TABLE.placement();
     long relation = NAMESAKE.shape().relation();
     return Stream.of(
-        new Entry.Marked(1, new Mark.Blocked(placement, relation, "unlogged", false, null)),
+        new Entry.Marked(1, new Mark.Blocked(placement, relation, "unlogged", false, null, false)),
         new Entry.Marked(1, new Mark.Named(placement, relation, null, false)),
         new Entry.Marked(1, new Mark.Watch(placement, relation)),
         new Entry.Marked(1, new Mark.Refuse(placement, 1000, "refused", true, relation)),
@@ -140,6 +140,19 @@ class EventsWriterTest {
     shard.commit(arrival);
 
     assertThat(shard.events).containsExactly("INSERT 1", gap(2, shard.lane().eventsTo(), takenPos));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamesakeThatIsGrantedLaterHasAGapRecordOnlyIfItHasHadARow(boolean hasHadARow) {
+    long relation = NAMESAKE.shape().relation();
+    shard.goLiveWithARow(TABLE);
+    shard.commit(DROP);
+    shard.mark(new Mark.Blocked(TABLE.placement(), relation, "no grant", false, null, true));
+    shard.mark(new Mark.Watch(TABLE.placement(), relation));
+    shard.mark(new Mark.Created(NAMESAKE, hasHadARow, false, false, null));
+
+    assertThat(shard.events.stream().anyMatch(one -> one.startsWith("gap"))).isEqualTo(hasHadARow);
   }
 
   @Test

@@ -198,7 +198,7 @@ class LaneTransitionsTest {
       case DAMAGE -> shard.merger.damage(List.of(placement), "a hole", shard.pos);
       case CREATED -> shard.mark(Fixtures.created(other, false, null));
       case BLOCKED ->
-          shard.mark(new Mark.Blocked(placement, 3 - relation, "no grant", false, null));
+          shard.mark(new Mark.Blocked(placement, 3 - relation, "no grant", false, null, true));
       case WATCH -> shard.mark(new Mark.Watch(placement, relation));
       case REFUSE -> shard.mark(new Mark.Refuse(placement, shard.pos, "unfit", true, relation));
       case START -> shard.mark(shard.startOf(own.withEvents(null)));

@@ -214,7 +214,9 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     Tombstone namesake = namesake(placement, buried, seqBase, afresh);
     boolean afterALoss = buried != null && !buried.equals(namesake);
     if (objection.isPresent()) {
-      return new Mark.Blocked(placement, shape.relation(), objection.get(), afterALoss, namesake);
+      boolean awaitsGrant = table.lacksGrant() && table.past() == Arrival.Past.NONE;
+      return new Mark.Blocked(
+          placement, shape.relation(), objection.get(), afterALoss, namesake, awaitsGrant);
     }
     Settings settings = birth.settings();
     // A consumer may skip the former lane's last gap record, if that lies in another partition.

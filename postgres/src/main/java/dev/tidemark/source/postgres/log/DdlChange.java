@@ -90,7 +90,13 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition, lo
       if (past != null) {
         String refusal = now instanceof Description.Refused refused ? refused.reason() : null;
         listener.arrived(
-            new Arrival(definition.shape(denied), definition.parents(), past, refusal, bytes));
+            new Arrival(
+                definition.shape(denied),
+                definition.parents(),
+                past,
+                refusal,
+                bytes,
+                definition.columnsAsIfPublished().lacksGrant()));
       } else {
         int prior = definition.captured(denied).size() - added(definition, denied).size();
         listener.altered(
