@@ -12,6 +12,7 @@ The others were judged by their keys. Heap dumps of nodes that ran out of memory
 | [Changes that wait for their commit](bugs/arrow-rows-waited-outside-the-budget.md) | Lanes, times 256 KiB | They spill. |
 | [Records that are being parked or drained](bugs/parking-opened-a-whole-turn.md) | The backlog | Half a batch for each shard |
 | [Each shard's journal batch](bugs/every-shard-parsed-a-whole-batch.md), in the relay and once parsed | Shards, times megabytes | A sixteenth of the relay's heap |
+| The commits that `RollCalls` keeps, and the rows whose pages the relay has yet to find | Shards, times up to 0.7 MB and 2 MB | 0.15 MB for each shard, and 16,384 rows in all |
 | The [tokens of a scan by page](bugs/tokens-of-a-repair-filled-the-heap.md) | Reads, times open transactions, times lanes | 64 KiB for each lane |
 | The [labels of enums](bugs/each-table-copied-its-enums.md) | Tables, times labels | One copy |
 | A large [journal batch of which a row was still held](bugs/large-batches-outlasted-their-turn.md) | Shards, times 64 MiB | One for the node |
@@ -38,7 +39,7 @@ The others were judged by their keys. Heap dumps of nodes that ran out of memory
 | What is kept for each table, and a transaction's DDL until its commit | With the number of tables and columns. Nothing spills. |
 | Kafka's consumer of each shard's journal, and the pool of shared clients | With the square of `shards`: about 50 MB at 128 |
 | A journal fetch | A broker sends at least one batch, and a large relay makes them up to 8 MiB. Many shards that are all behind can hold two each. |
-| `RollCalls` | Up to 0.5 MB for each shard, while it merges log that has no heartbeats |
+| `InheritedPart` | About 20 KB for each part of a window that a successor has fetched, and a part stands for 16 MiB of journal |
 | `BatchStarts`, the replayer's bookmarks, `Outbox`'s index | Tens to hundreds of bytes for each second of an open window, or each batch on disk |
 
 ## Storage

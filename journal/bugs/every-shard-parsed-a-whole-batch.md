@@ -14,3 +14,13 @@ A permit for each open batch was turned down. A shard learns that it needs one o
 A small node still holds a whole batch of a larger relay in each shard, which is 64 MB for 128.
 
 **Test.** `MergerMemoryTest.aParsedBatchOfShortRowsTakesLittleMoreThanItsBytes`.
+
+## More that each shard had for itself
+
+These were found by reading, and no node was seen to die of them.
+
+| what | fix | test |
+|---|---|---|
+| `RollCalls` kept up to 20,000 commits as objects, which is 90 MB in 128 shards. | It keeps the same commits packed. | `MergerMemoryTest.theCommitsOfAnOutageTakeLittleRoomInEachOfManyShards` |
+| The relay looked up the pages of all shards' open batches in one query. | It asks after 16,384 entries at the latest. | `RouterTest` |
+| A successor held 2 MiB of a torn commit's records as it wrote them again. | It takes [the portions of parking](parking-opened-a-whole-turn.md). | None of its own |

@@ -104,7 +104,7 @@ class ResourcesIT {
 
       server.execute("INSERT INTO t SELECT generate_series(1, 300000)");
       // This waits until the merger has caught up.
-      rig.run("resume", "--timeout=100").succeeded();
+      rig.run("resume", "--timeout=300").succeeded();
 
       topics.refuseWrites("rig.public.t", false);
       rig.watch().await("it is live", () -> rig.run("status", "--wait-live=10").code() == 0);

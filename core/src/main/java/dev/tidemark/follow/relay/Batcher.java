@@ -18,6 +18,9 @@ final class Batcher {
   /** A batch ends after the transaction that takes it to this size. */
   private static final int BATCH_BYTES = 64 << 10;
 
+  /** Finding a row's pages takes far more memory than a short row, and every shard has its own. */
+  private static final int MOST_LACKING_PAGES = 16 << 10;
+
   private final Outbox outbox;
 
   private final int splitBytes;
@@ -27,6 +30,7 @@ final class Batcher {
   private final List<Feed> inTransaction = new ArrayList<>();
 
   private final BitSet spared = new BitSet();
+  private int entriesSincePages;
   private long floor;
   private long journaledPos;
   private @Nullable Feed latest;
@@ -131,6 +135,9 @@ final class Batcher {
       send(last, new Cursor(transaction.pos(), latestNumber), transaction.stamp());
       open(last);
     }
+    if (++entriesSincePages > MOST_LACKING_PAGES) {
+      fillPages();
+    }
     latest = feed;
     latestNumber = number;
     if (!feed.open) {
@@ -196,8 +203,11 @@ final class Batcher {
   private void fillPages() {
     List<Long> addresses =
         Arrays.stream(feeds).flatMap(feed -> feed.builder.lackingPages()).toList();
-    Iterator<Pages> found = pages.apply(addresses).iterator();
-    Arrays.stream(feeds).forEachOrdered(feed -> feed.builder.fillPages(found));
+    if (!addresses.isEmpty()) {
+      Iterator<Pages> found = pages.apply(addresses).iterator();
+      Arrays.stream(feeds).forEachOrdered(feed -> feed.builder.fillPages(found));
+    }
+    entriesSincePages = 0;
   }
 
   private void send(Feed feed, Cursor to, long stamp) {

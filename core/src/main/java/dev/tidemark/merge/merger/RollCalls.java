@@ -3,8 +3,6 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.RollCall;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 
 /**
@@ -15,7 +13,7 @@ final class RollCalls {
   /** Reached only while there is no coordinator, when the oldest have long been visible. */
   private static final int MOST_COMMITS = 20_000;
 
-  private final Deque<Entry.Begin> unseen = new ArrayDeque<>();
+  private final PackedCommits unseen = new PackedCommits();
   private RollCall latest = RollCall.NONE;
 
   void begin(Entry.Begin transaction) {
@@ -26,7 +24,7 @@ final class RollCalls {
   }
 
   void take(Token token, List<String> absent) {
-    while (!unseen.isEmpty() && token.sees(unseen.getFirst().txid())) {
+    while (unseen.size() > 0 && token.sees(unseen.getFirst().txid())) {
       Entry.Begin seen = unseen.removeFirst();
       latest = new RollCall(seen.pos(), seen.commitMicros(), absent);
     }

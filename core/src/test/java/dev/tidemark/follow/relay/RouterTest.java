@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.model.chunk.Pages;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.table.Capture;
@@ -20,6 +22,7 @@ import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -64,6 +67,35 @@ class RouterTest implements JournalWriter {
         router.mark(Slice.of(new Mark.Created(moved, false, false, false, null).encode())));
 
     assertThat(told).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void theSourceIsAskedForABoundedNumberOfPagesHoweverManyShardsAreFillingBatches() {
+    Batch.Lineage lineage = Fixtures.lineage(1, 2, 3, 4, 5);
+    List<Integer> asked = new ArrayList<>();
+    try (Outbox outbox = new Outbox(this, spills)) {
+      Batcher batcher =
+          new Batcher(
+              outbox,
+              List.of(lineage, lineage, lineage),
+              0,
+              1 << 20,
+              addresses -> {
+                asked.add(addresses.size());
+                return Collections.nCopies(addresses.size(), Pages.UNKNOWN);
+              },
+              () -> {});
+      batcher.begin(new Entry.Begin(10, 5, 0));
+      for (int number = 1; number <= 90_000; number++) {
+        BatchBuilder builder = batcher.builder(number % 3, number);
+        builder.leaveRoomForPages(number);
+        builder.row(number, RELATION, 1, null, Samples.image("1"));
+      }
+      batcher.commit();
+    }
+
+    assertThat(asked).allMatch(addresses -> addresses < 20_000);
+    assertThat(asked.stream().mapToInt(Integer::intValue).sum()).isEqualTo(90_000);
   }
 
   private static Description usable(TableName name) {

@@ -74,7 +74,13 @@ final class KafkaTornLog implements Finisher.Log {
   @Override
   public Written copy(Destination in, Manifest.Producer producer, Manifest.Part part, long end) {
     outlet.transaction().trust(partition(in));
-    var copy = new PartCopy(producer, part, end, records -> outlet.store(partition(in), records));
+    var copy =
+        new PartCopy(
+            producer,
+            part,
+            end,
+            outlet.clients().buffers().looseBytes(),
+            records -> outlet.store(partition(in), records));
     read(Map.of(in, copy), (batch, _) -> copy.take(batch));
     return copy.written().orElseThrow(() -> new HoleException(in));
   }

@@ -12,13 +12,13 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Stores a transaction's aborted records again as it reads them, a few megabytes at a time. */
+/** Stores a transaction's aborted records again as it reads them, a portion at a time. */
 final class PartCopy implements Scan {
-  private static final long HELD_BYTES = 2 << 20;
 
   private final Manifest.Producer producer;
   private final Manifest.Part part;
   private final long end;
+  private final long portionBytes;
   private final Function<List<LooseRecord>, Written> store;
   private final List<LooseRecord> held = new ArrayList<>();
   private long heldBytes;
@@ -31,10 +31,12 @@ final class PartCopy implements Scan {
       Manifest.Producer producer,
       Manifest.Part part,
       long end,
+      long portionBytes,
       Function<List<LooseRecord>, Written> store) {
     this.producer = producer;
     this.part = part;
     this.end = end;
+    this.portionBytes = portionBytes;
     this.store = store;
   }
 
@@ -51,7 +53,7 @@ final class PartCopy implements Scan {
     batch.forEach(record -> {
       held.add(record);
       heldBytes += record.bytes();
-      if (++records == part.records() || heldBytes >= HELD_BYTES) {
+      if (++records == part.records() || heldBytes >= portionBytes) {
         flush();
       }
     });

@@ -75,7 +75,7 @@ class MergerMemoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ARROW, 300, 200, 1000", "JSON, 4000, 2, 4000"})
+  @CsvSource({"ARROW, 300, 200, 1000", "JSON, 4000, 2, 8000"})
   void changesThatWaitInManyLanesKeepToTheBudgetAndGiveTheSameRecords(
       Format format, int tables, int rounds, int rowBytes) {
     long[] checksums = new long[2];
@@ -109,6 +109,23 @@ class MergerMemoryTest {
       assertThat(shard.merger.spilledBytes()).isGreaterThan(40 << 20);
       assertThat(heapBytes() - idleBytes).isLessThan(MOST_BYTES);
     }
+  }
+
+  /** A commit to a table with many lanes reaches all of its shards, if only with no row. */
+  @Test
+  void theCommitsOfAnOutageTakeLittleRoomInEachOfManyShards() {
+    List<Shard> shards =
+        Stream.generate(() -> new Shard(BUDGET_BYTES, 1, Format.JSON, true)).limit(48).toList();
+    long idleBytes = heapBytes();
+    for (Shard shard : shards) {
+      for (int round = 0; round < 30_000; round++) {
+        shard.begin();
+        shard.commit();
+      }
+    }
+
+    assertThat(heapBytes() - idleBytes).isLessThan(MOST_BYTES);
+    shards.forEach(Shard::close);
   }
 
   /** Every shard may be in the middle of one, waiting for Kafka. */
