@@ -16,5 +16,6 @@
 
 **Cost.** A merger waits for one write to Kafka for each block, and a successor fetches them all before its first fold. There are at most about as many as the scan has pieces. A successor fails the table if Kafka has lost one, as it does for a window's changes.
 While `_windows` refuses writes, the tokens stay in the state as before. Checkpoints of 0.8.0 open as they are.
+But a node of 0.8.0 would overlook the addresses and misjudge the repair, so the state's version is now 7. From 0.8.0 the upgrade rehearses each shard that is not halted, and rewrites only the catalog.
 
 **Tests.** `PageTokensTest` and `ArchiveFormatTest`. The simulator mostly has a step so small that every token is moved.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Saves the topics of a small pipeline of an earlier release, whose nodes are killed under writes and
 # in mid-copy, and the records that the same release then goes on to write. UpgradeIT reads both.
-# From 0.6.0 on it has partitions that have left their rows, and one in each format that goes in the stop.
+# In 0.6.0 and 0.7.0 it has partitions that have left their rows, and one in each format that goes in the stop.
 # The rest of the journal, which has the marks that retire those, is saved too.
 #
 #   save-release.sh LAUNCHER POSTGRES_BIN FIRST_OF_TWO_FREE_PORTS FOLDER
@@ -35,9 +35,9 @@ format = "arrow"
 [tables."public.spread"]
 partitions = 2
 END
-if [[ $version > 0.3 ]]; then printf '[tables."public.kept"]\non_drop = "keep"\n' >>config.toml; fi
+if [[ $version > 0.3 && $version < 0.8 ]]; then printf '[tables."public.kept"]\non_drop = "keep"\n' >>config.toml; fi
 roots=()
-if [[ $version > 0.5 ]]; then roots=(json debezium); fi
+if [[ $version > 0.5 && $version < 0.8 ]]; then roots=(json debezium); fi
 for root in "${roots[@]}"; do
   printf '[tables."public.%s"]\ntopic = "saved.{root}"\non_drop = "keep"\n' "${root}_log" >>config.toml
   sql -c "CREATE TABLE ${root}_log (id int PRIMARY KEY) PARTITION BY RANGE (id)"

@@ -62,7 +62,7 @@ generations >before
 sed -i /^transactions/d config.toml
 if [[ ${STOP:-} == kill ]]; then
   "$new" upgrade --config config.toml --dir run &
-  until kcat -C -q -e -b "$kafka" -t upgraded._catalog -o -1 2>/dev/null | head -c 1 | grep -q $'\x06'; do :; done
+  until kcat -C -q -e -b "$kafka" -t upgraded._catalog -o -1 2>/dev/null | head -c 1 | grep -q $'\x07'; do :; done
   kill -9 $! || true
 fi
 "$new" upgrade --config config.toml --dir run

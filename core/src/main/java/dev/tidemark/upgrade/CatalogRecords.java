@@ -14,10 +14,11 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The catalog of 0.6.0 and 0.7.0 adds up by the present rules, once each of its records has been
+ * The catalog of 0.6.0 and later adds up by the present rules, once each of its records has been
  * given the present form.
  */
 final class CatalogRecords {
+  /** That of 0.6.0 and 0.7.0. Later records have the present form already. */
   static final int VERSION = 5;
 
   /** The placements that a table has moved to with a question about the rows that it left. */
@@ -44,7 +45,7 @@ final class CatalogRecords {
   }
 
   private Slice convert(Slice stored) {
-    if (Envelope.version(stored) != VERSION) {
+    if (!StateVersion.isEarlier(stored) || Envelope.version(stored) < VERSION) {
       return stored;
     }
     ObjectNode record = Trees.open("the catalog", stored);

@@ -9,6 +9,9 @@ final class Steps {
 
   /** From state of this version to the present one. */
   static List<Step> from(int version, long journaledPos) {
+    if (version > CatalogRecords.VERSION) {
+      return List.of();
+    }
     List<Step> steps = new ArrayList<>();
     if (version <= OldCatalog.LAST_VERSION) {
       steps.addAll(

@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Halt;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,7 @@ public final class Upgrade {
   private final OldData old;
   private final SortedMap<Long, Slice> records;
   private final int version;
+  private final List<Integer> checked;
   private final long journaledPos;
 
   /** Reads all and takes the steps, but writes nothing. No node may run. */
@@ -34,11 +36,15 @@ public final class Upgrade {
     version = versionOf(records);
     RefusedException.requireAlone(version < StateVersion.PRESENT);
     ObjectNode catalog =
-        version == CatalogRecords.VERSION
+        version >= CatalogRecords.VERSION
             ? CatalogRecords.fold(store::snapshot)
             : OldCatalog.fold(records);
-    for (int index = 0; index < store.shards(); index++) {
-      int shard = index;
+    checked =
+        IntStream.range(0, store.shards())
+            .filter(shard -> !staysHalted(catalog, shard))
+            .boxed()
+            .toList();
+    for (int shard : checked) {
       store.open(shard, version).ifPresent(found -> stored.put(shard, found));
     }
     List<OldShard> shards =
@@ -80,6 +86,19 @@ public final class Upgrade {
     return tree.hasNonNull("snapshot") && tree.path("basis").asLong() == offset - 1;
   }
 
+  private boolean convertsCheckpoints() {
+    return version < StateVersion.OLDEST_CHECKPOINT;
+  }
+
+  /**
+   * A halted shard may have nothing to replay, and the present {@code new-epoch} can deal with it.
+   */
+  private boolean staysHalted(ObjectNode catalog, int shard) {
+    return !convertsCheckpoints()
+        && catalog.at("/binding/history/halt") instanceof ObjectNode halt
+        && Trees.as(halt, Halt.class).covers(shard);
+  }
+
   /** What the operator must make sure of first. */
   public List<String> risks() {
     return old.risks();
@@ -117,7 +136,9 @@ public final class Upgrade {
     RefusedException.requireAlone(begun == records.lastKey() + 1);
     requireSameShards();
 
-    old.shards().forEach(shard -> replay(shard, true));
+    if (convertsCheckpoints()) {
+      old.shards().forEach(shard -> replay(shard, true));
+    }
     store.tune(old.catalog().path("claims").propertyNames());
     long offset = store.appendToCatalog(seal(old.catalog().put("basis", begun)));
     RefusedException.requireAlone(offset == begun + 1);
@@ -126,8 +147,7 @@ public final class Upgrade {
 
   /** Fences each again, and takes in its tails as they are now. */
   private void requireSameShards() {
-    for (int index = 0; index < store.shards(); index++) {
-      int shard = index;
+    for (int shard : checked) {
       Optional<OldStore.Shard> earlier = Optional.ofNullable(stored.get(shard));
       Optional<OldStore.Shard> now = store.open(shard, version);
       RefusedException.requireAlone(

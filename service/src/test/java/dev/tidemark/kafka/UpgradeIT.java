@@ -12,6 +12,7 @@ import dev.tidemark.cli.Main;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.SavedRelease.Stored;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
@@ -63,6 +64,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tidemark upgrade}, on the topics that each earlier release has really left. */
 class UpgradeIT {
@@ -132,6 +134,45 @@ class UpgradeIT {
     if (release.compareTo("0.4.0") >= 0) {
       assertThat(keptRows("kept")).isEqualTo(9);
     }
+  }
+
+  @Test
+  void checkpointsThatHaveThePresentFormAreLeftAsTheyAre() throws Exception {
+    new SavedRelease("0.8.0").restore(pipeline, admin);
+    assertThatThrownBy(pipeline::create).hasMessageContaining("run tidemark upgrade");
+    Map<String, Long> before = ends();
+    before.keySet().removeIf(topic -> !topic.matches("saved\\.(_checkpoints|[^_].*)"));
+
+    assertThat(upgrade(0)).contains("Upgraded.");
+
+    assertThat(ends()).containsAllEntriesOf(before);
+    assertThat(upgrade(0)).contains("needs no upgrade");
+    assertGoesOnLike("0.8.0");
+  }
+
+  @Test
+  void aHaltedShardNeedsNoReplayAndStaysHalted() throws Exception {
+    new SavedRelease("0.8.0").restore(pipeline, admin);
+    var journal = new TopicPartition(PIPELINE + "._journal", 1);
+    admin.deleteRecords(Map.of(journal, RecordsToDelete.beforeOffset(-1))).all().get();
+    assertThat(upgrade(1)).contains("shard 1", "run the old nodes");
+    Halt halt = Halt.of(1, "its journal is gone");
+    try (KafkaOldStore store = new KafkaOldStore(Config.load(configFile))) {
+      ObjectNode record =
+          store.catalog().values().stream()
+              .map(one -> Envelope.openCompressedJson("it", 6, one, ObjectNode.class))
+              .filter(one -> one.hasNonNull("binding"))
+              .toList()
+              .getLast();
+      ObjectNode binding = record.withObjectProperty("binding");
+      ObjectNode halted = binding.deepCopy().put("revision", binding.path("revision").asInt() + 1);
+      halted.withObjectProperty("history").putPOJO("halt", halt);
+      store.appendToCatalog(Slice.of(Envelope.sealCompressedJson(6, Map.of("binding", halted))));
+    }
+
+    assertThat(upgrade(0)).contains("Upgraded.");
+
+    assertThat(pipeline.catalog().binding().orElseThrow().halt()).contains(halt);
   }
 
   @ParameterizedTest
@@ -272,7 +313,7 @@ class UpgradeIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.4.0, 4, true", "0.7.0, 5, false"})
+  @CsvSource({"0.4.0, 4, true", "0.7.0, 5, false", "0.8.0, 6, false"})
   void aRunThatDiesIsFinishedByTheNext(String release, int version, boolean hasTails)
       throws Exception {
     SavedRelease saved = new SavedRelease(release);

@@ -32,7 +32,7 @@ record Checkpoint(
 
   static Checkpoint decode(Slice bytes) {
     return Envelope.openCompressedJson(
-        "a checkpoint", VERSION, StateVersion.require(bytes), Checkpoint.class);
+        "a checkpoint", VERSION, StateVersion.requireCheckpoint(bytes), Checkpoint.class);
   }
 
   /**
@@ -62,7 +62,7 @@ record Checkpoint(
 
     static Place decode(Slice bytes) {
       return Envelope.openJson(
-          "a commit's place", VERSION, StateVersion.require(bytes), Place.class);
+          "a commit's place", VERSION, StateVersion.requireCheckpoint(bytes), Place.class);
     }
   }
 }

@@ -97,6 +97,9 @@ public final class PartialStates {
   private static Partial open(Slice partial) {
     Slice sealed = new Slice(partial.array(), partial.offset() + 1, partial.length() - 1);
     return Envelope.openCompressedJson(
-        "a partial checkpoint", StateVersion.PRESENT, StateVersion.require(sealed), Partial.class);
+        "a partial checkpoint",
+        StateVersion.PRESENT,
+        StateVersion.requireCheckpoint(sealed),
+        Partial.class);
   }
 }
