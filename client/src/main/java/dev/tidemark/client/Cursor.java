@@ -339,9 +339,12 @@ final class Cursor {
 
   private void truncate(long lastSeq, long pos, List<Change> changes) {
     LaneId id = laneReport.id();
-    // A lane that has had no record below its base is described only from there on.
-    Schema schema = schemas.find(id, lastSeq, -1).orElseGet(() -> schemas.of(id, lastSeq + 1));
-    changes.add(Change.truncate(schema, id.lane(), lastSeq, pos));
+    // A lane that has had no record below its base is described only from there on. One that
+    // has never been described has had no row to take back.
+    schemas
+        .find(id, lastSeq, -1)
+        .or(() -> schemas.find(id, lastSeq + 1, -1))
+        .ifPresent(schema -> changes.add(Change.truncate(schema, id.lane(), lastSeq, pos)));
     seq = lastSeq;
   }
 

@@ -24,6 +24,7 @@ final class Script {
   long pos = 10;
   long shardGapPos;
   boolean shared;
+  boolean describesNewTables = true;
 
   /** That of the next records; zero if they have none. */
   long number;
@@ -70,7 +71,9 @@ final class Script {
           shared
               ? new TopicPartition("p.tables", 0)
               : new TopicPartition(placement == 0 ? "p." + name : "p.root", lane);
-      describe("n", "json");
+      if (describesNewTables) {
+        describe("n", "json");
+      }
     }
 
     void describe(String column, String format) {

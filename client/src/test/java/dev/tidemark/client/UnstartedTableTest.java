@@ -47,6 +47,24 @@ class UnstartedTableTest {
   }
 
   @Test
+  void aTableThatHasNeverBeenDescribedMayCountFromANewBase() {
+    script.describesNewTables = false;
+    Table table = script.table("s.t");
+    table.state = "failed";
+    script.report();
+    script.drain();
+
+    table.seq = BASE;
+    table.firstSeq = BASE + 1;
+    script.table("s.other").insert(2);
+    script.report();
+    script.drain();
+
+    assertThat(script.position("s.t").state()).isEqualTo(State.FAILED);
+    assertThat(script.values()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void theKeptRowsOfANamesakeAreDelivered() {
     comeAndGo(keptTable());
 
