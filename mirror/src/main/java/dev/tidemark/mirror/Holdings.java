@@ -43,6 +43,7 @@ record Holdings(
                 rows.stored()
                     && rows.pending() == 0
                     && rows.end() == null
+                    && rows.undescribed() == null
                     && rows.fits(table.layout()));
   }
 

@@ -20,9 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param stored whether the stored table's rows of this lane are among its rows
  * @param pending the number of its {@link PendingRows}, or zero
  * @param end null unless its rows were taken back, and are to be kept
+ * @param undescribed a column that one of its rows had and that row's schema lacked, as after Kafka
+ *     has lost a schema. Its values could not be stored, so these rows are never shown.
  */
 record LaneRows(
-    int lane, Layout layout, List<Slot> slots, boolean stored, long pending, @Nullable End end) {
+    int lane,
+    Layout layout,
+    List<Slot> slots,
+    boolean stored,
+    long pending,
+    @Nullable End end,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String undescribed) {
 
   /**
    * One cell of a row.
@@ -43,7 +51,7 @@ record LaneRows(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long describedPos) {}
 
   static LaneRows of(int lane, Layout layout, boolean stored) {
-    return new LaneRows(lane, layout, slotsOf(layout), stored, 0, null);
+    return new LaneRows(lane, layout, slotsOf(layout), stored, 0, null, null);
   }
 
   private static List<Slot> slotsOf(Layout layout) {
@@ -63,7 +71,7 @@ record LaneRows(
     next.names().stream()
         .filter(name -> !known.contains(name))
         .forEach(name -> all.add(new Slot(name, null)));
-    return new LaneRows(lane, next, all, stored, pending, end);
+    return new LaneRows(lane, next, all, stored, pending, end, undescribed);
   }
 
   LaneRows altered(Alteration alteration, Layout next) {
@@ -76,18 +84,22 @@ record LaneRows(
       all.add(new Slot(replaced ? null : renamed, slot.fill));
     }
     alteration.add().forEach((name, value) -> all.add(new Slot(name, Cells.text(value))));
-    return new LaneRows(lane, layout, all, stored, pending, end).under(next);
+    return new LaneRows(lane, layout, all, stored, pending, end, undescribed).under(next);
   }
 
   LaneRows asStored() {
-    return new LaneRows(lane, layout, slots, true, pending, end);
+    return new LaneRows(lane, layout, slots, true, pending, end, undescribed);
   }
 
   LaneRows withPending(long number) {
-    return new LaneRows(lane, layout, slots, stored, number, end);
+    return new LaneRows(lane, layout, slots, stored, number, end, undescribed);
   }
 
   LaneRows ended(End truncate) {
-    return new LaneRows(lane, layout, slots, stored, pending, truncate);
+    return new LaneRows(lane, layout, slots, stored, pending, truncate, undescribed);
+  }
+
+  LaneRows lacking(String column) {
+    return new LaneRows(lane, layout, slots, stored, pending, end, column);
   }
 }

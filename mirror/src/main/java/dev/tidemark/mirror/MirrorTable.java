@@ -7,8 +7,10 @@ import dev.tidemark.client.Change;
 import dev.tidemark.client.Schema;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,7 @@ final class MirrorTable {
   private static final int FEWEST_LOADED_ROWS = 500;
 
   /** A lane's rows in memory, with the schema that they came with. */
-  private record Buffer(Schema schema, BufferedRows rows) {}
+  private record Buffer(Schema schema, Set<String> columns, BufferedRows rows) {}
 
   final String name;
   Holdings holdings;
@@ -50,6 +52,8 @@ final class MirrorTable {
     if (buffer == null || buffer.schema != change.schema()) {
       buffer = begin(change.lane(), change.schema(), buffer);
     }
+    noteUndescribed(change.lane(), buffer, change.before());
+    noteUndescribed(change.lane(), buffer, change.after());
     if (change.before() != null) {
       buffer.rows.add(change.before(), -change.count());
     }
@@ -59,6 +63,17 @@ final class MirrorTable {
       }
     } else if (change.after() != null) {
       buffer.rows.add(change.after(), change.count());
+    }
+  }
+
+  private void noteUndescribed(int lane, Buffer buffer, @Nullable Map<String, Object> row) {
+    for (String column : row == null ? Set.<String>of() : row.keySet()) {
+      if (!buffer.columns.contains(column)) {
+        LaneRows rows = holdings.open(lane).orElseThrow();
+        if (rows.undescribed() == null) {
+          holdings = holdings.replace(rows, rows.lacking(column));
+        }
+      }
     }
   }
 
@@ -151,7 +166,10 @@ final class MirrorTable {
     }
     boolean goesOn = former != null && buffers.containsKey(lane);
     Buffer buffer =
-        new Buffer(schema, goesOn ? requireNonNull(former).rows : new BufferedRows(lane));
+        new Buffer(
+            schema,
+            new HashSet<>(layout.names()),
+            goesOn ? requireNonNull(former).rows : new BufferedRows(lane));
     buffers.put(lane, buffer);
     return buffer;
   }

@@ -132,6 +132,13 @@ final class Publication {
 
   private void settle(Member member, Layout layout) {
     Holdings holdings = member.table().holdings;
+    for (LaneRows rows : holdings.lanes()) {
+      if (rows.undescribed() != null) {
+        throw new MirrorException(
+            "a record of %1$s has the column %2$s, which the topic schemas does not describe; run tidemark resnapshot --fresh %1$s"
+                .formatted(member.table().name, rows.undescribed()));
+      }
+    }
     if (holdings.storage() != null && !holdings.storage().layout().isOfATable()) {
       // A plain table has taken a root's name.
       release(holdings.storage().name());

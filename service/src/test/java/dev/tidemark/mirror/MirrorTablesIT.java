@@ -168,6 +168,27 @@ class MirrorTablesIT {
   }
 
   @Test
+  void aRowWithAColumnThatItsSchemaLacksBlocksTheTableUntilANewCopy() {
+    Schema table = schema("t", 1, ID, "1 id integer");
+    mirror.row(table, 0, 1, 1L);
+    mirror.cut(table);
+    mirror.row(table, 0, 1, Map.of("id", 2L, "amount", 20L));
+    mirror.cut();
+    mirror.restart();
+    mirror.cut();
+    assertThat(mirror.status("t").error()).contains("amount", "resnapshot --fresh");
+    assertThat(mirror.rows("TABLE t")).containsExactly("(1)");
+
+    Schema next = schema("t", 1, ID, "1 id integer", "2 amount integer");
+    mirror.truncate(table, 0, RECOPY);
+    mirror.row(next, 0, 1, 2L, 20L);
+    mirror.commitWithNoCut();
+    mirror.restart();
+    mirror.cut(next);
+    assertThat(mirror.rows("TABLE t")).containsExactly("(2,20)");
+  }
+
+  @Test
   void xmlKeepsTheTextThatTheSourcePrints() {
     Schema table = schema("t", 1, NO_KEY, "1 body xml");
     mirror.row(table, 0, 1, "\n<a>\f</a>");
