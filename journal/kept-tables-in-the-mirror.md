@@ -21,6 +21,11 @@ The sibling's ids lead from there to the root's present columns. A column is dro
 A table that was not under the root at the last commit has no such link. It is matched by name and type, may only gain columns, and is tried once. As a name can pass to another column, a root remembers when each name was last given up.
 A first version counted a new type as giving up the name, since the alter lists the column under `drop`. Partitions get that alter at different positions, so it would have doubted sound tables.
 
+`MirrorSearchIT` then found two more ways to a wrong value. A swap of names went unseen if no partition lived through it, as when a restore came in the same commit; a kept table with such a name now leaves the root.
+And a column that was dropped and added under its name in one transaction passed for a retyped one, which its id now tells apart. A change that the root has while it has no partition, or that a restore undoes, leaves no trace in the topics, and kept columns then go by their names.
+
+A tester then detached one partition, rebuilt a column there and attached it again, all in one transaction. The topics show no detach then, and that partition spoke for the root. [All partitions must now agree](bugs/one-partition-spoke-for-its-root.md).
+
 ## Tables
 
 A kept table leaves its root when an exact partition may be the same one. Within an epoch the identity settles that. Across epochs the name counts, as a dump gives new ids. The id counts only under the same root:

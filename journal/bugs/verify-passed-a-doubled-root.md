@@ -6,7 +6,9 @@
 
 **Cause.** It compared each partition, and did not look at what else inherits from the root. A root was exact only by way of a live partition.
 
-**Fix.** It lists the root's children in the target's catalog. Each must be a partition, or a kept table that is no live one, and no kept partition may be missing. A root with only kept partitions is exact.
+**Fix.** It lists the root's children in the target's catalog. Each must be a partition, or a kept table that is no live one, and no kept partition may be missing. A root with only kept partitions has the state `kept`, and NULL for `exact`.
+
+**Tried.** Calling that root exact. A random search then found it exact after the source had renamed it, which the mirror cannot tell from a root with no partition.
 
 **Cost.** None.
 

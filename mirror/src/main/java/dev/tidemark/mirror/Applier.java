@@ -249,8 +249,7 @@ final class Applier {
             .map(member -> String.valueOf(member.root()))
             .collect(Collectors.toSet());
     for (Member member : group) {
-      boolean exact =
-          member.isExact() || roots.contains(member.table().name) || isARootOfKeptTables(member);
+      boolean exact = member.isExact() || roots.contains(member.table().name);
       switch (outcome) {
         case Outcome.Shown _ ->
             note(member, exact ? TableStatus.EXACT : goneState(member), errorOf(member));
@@ -275,7 +274,10 @@ final class Applier {
         : position.state().name().toLowerCase(Locale.ROOT);
   }
 
-  private static String goneState(Member member) {
+  private String goneState(Member member) {
+    if (isARootOfKeptTables(member)) {
+      return TableStatus.KEPT;
+    }
     TablePosition position = member.position();
     return position != null && position.state() == TablePosition.State.ABSENT
         ? TableStatus.ABSENT

@@ -56,8 +56,8 @@ final class DroppedTables {
       if (storage != null) {
         // What users have built on the table stays with its name.
         StoredTable stored = new StoredTable(shop, storage);
-        if (!storage.hidden() && (staysInUse || stored.hasDependents())) {
-          storage = stored.hiddenCopy().storage();
+        if (!storage.hidden() && (staysInUse || Belongings.hasDependents(stored))) {
+          storage = Belongings.hiddenCopy(stored).storage();
         } else {
           holdings = holdings.with(null);
         }

@@ -69,12 +69,6 @@ record Holdings(
     return new Holdings(storage, lanes, lastRoot, all);
   }
 
-  Holdings releasingThoseOf(Holdings partition) {
-    Map<String, Long> all = new TreeMap<>(releasedNames);
-    partition.releasedNames.forEach((name, pos) -> all.merge(name, pos, Math::max));
-    return new Holdings(storage, lanes, lastRoot, all);
-  }
-
   /** Null stands for no lane, in order to add or remove one. */
   Holdings replace(@Nullable LaneRows old, @Nullable LaneRows next) {
     List<LaneRows> all = new ArrayList<>(lanes);

@@ -17,11 +17,6 @@ import java.util.Set;
 record KeptColumns(Map<String, String> formerNames, Set<String> doubtful) {
   static final KeptColumns UNKNOWN = new KeptColumns(Map.of(), Set.of());
 
-  /** For a table that has stood under its root until now. */
-  static KeptColumns unchanged(Layout layout) {
-    return new KeptColumns(Reshaping.none(layout).names(), Set.of());
-  }
-
   /**
    * Empty if one of the table's columns cannot be found in the root, and is not known to have been
    * dropped there.

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides, within one {@link Publication}, which kept tables stand under a root.
@@ -55,11 +56,17 @@ final class KeptPartitions {
     }
   }
 
-  /** Takes them from the root, whose columns are about to change. */
-  void releaseFrom(Name root) {
+  /**
+   * Takes them from the root, whose columns are about to change.
+   *
+   * @param doubtful as in {@link KeptColumns}
+   */
+  void releaseFrom(Name root, Set<String> doubtful) {
     for (DroppedTables.Kept table : dropped.under(root)) {
       if (table.storage().parent() != null) {
-        columns.put(table.storage().name(), KeptColumns.unchanged(table.storage().layout()));
+        columns.put(
+            table.storage().name(),
+            new KeptColumns(Reshaping.none(table.storage().layout()).names(), doubtful));
         dropped.save(Ddl.hang(new StoredTable(shop, table.storage()), null));
       }
     }

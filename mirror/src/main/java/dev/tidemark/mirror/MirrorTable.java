@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -81,21 +82,33 @@ final class MirrorTable {
     store(change.lane());
     Layout layout = layoutOf(change.schema());
     Alteration alteration = requireNonNull(change.alteration());
-    holdings = holdings.releasing(releasedNames(alteration, layout), change.pos());
+    Optional<Layout> former = holdings.open(change.lane()).map(LaneRows::layout);
+    holdings = holdings.releasing(releasedNames(alteration, former, layout), change.pos());
     holdings
         .open(change.lane())
         .ifPresent(rows -> holdings = holdings.replace(rows, rows.altered(alteration, layout)));
   }
 
-  /** A column that gets another type is among the dropped ones, but keeps its name. */
-  private static List<String> releasedNames(Alteration alteration, Layout next) {
-    Stream<String> dropped =
-        alteration.drop().stream()
-            .filter(name ->
-                next.column(name).isEmpty()
-                    || alteration.rename().containsValue(name)
-                    || alteration.add().containsKey(name));
-    return Stream.concat(dropped, alteration.rename().keySet().stream()).toList();
+  /**
+   * A column that gets another type is among the dropped ones, but keeps its name and its id. The
+   * former layout is not known if the lane has had no row.
+   */
+  private static List<String> releasedNames(
+      Alteration alteration, Optional<Layout> former, Layout next) {
+    Predicate<String> isOnlyRetyped =
+        name ->
+            next.column(name).isPresent()
+                && !alteration.rename().containsValue(name)
+                && !alteration.add().containsKey(name)
+                && former
+                    .flatMap(layout -> layout.column(name))
+                    .filter(
+                        old -> old.id() != 0 && old.id() != next.column(name).orElseThrow().id())
+                    .isEmpty();
+    return Stream.concat(
+            alteration.drop().stream().filter(isOnlyRetyped.negate()),
+            alteration.rename().keySet().stream())
+        .toList();
   }
 
   void truncate(Change change, boolean keepsRows) {

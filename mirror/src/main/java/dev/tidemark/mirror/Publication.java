@@ -1,5 +1,7 @@
 package dev.tidemark.mirror;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,8 +24,7 @@ final class Publication {
   private final List<Member> members;
   private final Map<String, Member> byName = new HashMap<>();
 
-  /** By root, what has become of its columns, where one of its partitions shows that. */
-  private final Map<Name, Reshaping> reshapings = new HashMap<>();
+  private final Map<Name, RootChange> changes = new HashMap<>();
 
   private boolean movesTables;
 
@@ -80,9 +81,7 @@ final class Publication {
 
   void run() {
     for (Member member : members) {
-      lastRootOf(member)
-          .ifPresent(
-              root -> root.holdings = root.holdings.releasingThoseOf(member.table().holdings));
+      lastRootOf(member).ifPresent(root -> passReleasedNames(member.table(), root));
     }
     for (Member member : members) {
       if (member.isLeftOut()) {
@@ -118,6 +117,22 @@ final class Publication {
     return Optional.ofNullable(member.table().holdings.lastRoot())
         .map(root -> byName.get(root.toString()))
         .map(Member::table);
+  }
+
+  private void passReleasedNames(MirrorTable partition, MirrorTable root) {
+    partition
+        .holdings
+        .releasedNames()
+        .forEach((column, pos) -> {
+          if (pos > root.holdings.releasedNames().getOrDefault(column, -1L)) {
+            root.holdings = root.holdings.releasing(List.of(column), pos);
+            changeOf(Name.parse(root.name)).releasedNames.add(column);
+          }
+        });
+  }
+
+  private RootChange changeOf(Name root) {
+    return changes.computeIfAbsent(root, _ -> new RootChange());
   }
 
   private void keepEnded(Member member) {
@@ -156,7 +171,7 @@ final class Publication {
   private void noteForItsRoot(Member member, Holdings before, Reshaping reshaping) {
     Storage storage = before.storage();
     if (storage != null && storage.parent() != null && storage.parent().equals(member.root())) {
-      reshapings.putIfAbsent(storage.parent(), reshaping);
+      changeOf(storage.parent()).add(storage.layout(), reshaping);
     }
   }
 
@@ -171,6 +186,7 @@ final class Publication {
   /** Makes the roots, gives each its partitions, and drops the tables that are of no more use. */
   private void arrange() {
     Map<Name, Layout> roots = new LinkedHashMap<>();
+    Map<Name, Reshaping> proven = new HashMap<>();
     for (Member member : members) {
       if (member.isExact() && member.root() != null) {
         roots.putIfAbsent(member.root(), member.layout().orElseThrow());
@@ -180,6 +196,17 @@ final class Publication {
       Name name = Name.parse(member.table().name);
       if (member.layout().isEmpty()) {
         kept.dismissLive(name);
+        Optional<Reshaping> known =
+            storedOf(member)
+                .filter(_ -> roots.containsKey(name))
+                .flatMap(root ->
+                    changeOf(name)
+                        .proven(root.storage().layout(), requireNonNull(roots.get(name))));
+        known.ifPresent(reshaping -> proven.put(name, reshaping));
+        if (known.isEmpty() && !changeOf(name).releasedNames.isEmpty()) {
+          // The root's columns may only seem the same.
+          kept.releaseFrom(name, changeOf(name).releasedNames);
+        }
         Optional.ofNullable(roots.get(name))
             .or(() -> kept.layoutUnder(name).filter(_ -> storedOf(member).isEmpty()))
             .ifPresent(leaf -> makeRoot(member, name, leaf));
@@ -197,7 +224,7 @@ final class Publication {
       if (member.layout().isEmpty() && storedOf(member).isPresent()) {
         Name name = Name.parse(member.table().name);
         kept.hangUnder(
-            storedOf(member).orElseThrow().storage(), Optional.ofNullable(reshapings.get(name)));
+            storedOf(member).orElseThrow().storage(), Optional.ofNullable(proven.get(name)));
         if (!roots.containsKey(name) && Ddl.drop(storedOf(member).orElseThrow())) {
           member.table().holdings = member.table().holdings.with(null);
         }
@@ -214,7 +241,7 @@ final class Publication {
       return;
     }
     Layout from = present.get().storage().layout();
-    Reshaping reshaping = reshapings.getOrDefault(name, Reshaping.guessed(from, layout));
+    Reshaping reshaping = changeOf(name).agreed().orElse(Reshaping.guessed(from, layout));
     if (reshaping.keepsAllOf(from) && from.hasColumnsOf(layout)) {
       return;
     }
@@ -229,7 +256,7 @@ final class Publication {
         save(member, Ddl.hang(storedOf(member).orElseThrow(), null));
       }
     }
-    kept.releaseFrom(root);
+    kept.releaseFrom(root, Set.of());
   }
 
   private Optional<StoredTable> storedOf(Member member) {

@@ -171,7 +171,7 @@ final class Records {
           relation = CASE WHEN ? THEN t.relation ELSE excluded.relation END
         """,
         table.name,
-        table.status.exact(),
+        table.status.state().equals(TableStatus.KEPT) ? null : table.status.exact(),
         table.status.state(),
         table.status.pos(),
         table.status.error(),

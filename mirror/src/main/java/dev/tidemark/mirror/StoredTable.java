@@ -45,25 +45,6 @@ record StoredTable(Workshop shop, Storage storage) {
     }
   }
 
-  /** Another table with its rows, and with nothing that users have added. */
-  StoredTable hiddenCopy() {
-    StoredTable copy = createHidden(shop, storage.name().schema(), storage.layout());
-    List<String> names =
-        storage.layout().storedColumns().stream().map(Layout.Column::name).toList();
-    run(
-        "INSERT INTO %s SELECT %s FROM ONLY %s"
-            .formatted(copy.storage.name().sql(), Sql.quoteAll(names), storage.name().sql()));
-    return copy;
-  }
-
-  /** Whether a view or the like reads it. */
-  boolean hasDependents() {
-    return shop.database()
-        .holds(
-            "EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = ?::regclass AND deptype = 'n')",
-            storage.name().sql());
-  }
-
   StoredTable with(Storage next) {
     return new StoredTable(shop, next);
   }

@@ -21,6 +21,9 @@ public record TableStatus(String state, long pos, @Nullable String error) {
   /** It is no longer captured, or this mirror is no longer asked for it. */
   public static final String RETIRED = "retired";
 
+  /** A root with only kept partitions. Whether the source still has it is not known. */
+  public static final String KEPT = "kept";
+
   /** It was asked for by name, and the pipeline has no such table so far. */
   public static final String ABSENT = "absent";
 
@@ -30,12 +33,14 @@ public record TableStatus(String state, long pos, @Nullable String error) {
     return state.equals(EXACT);
   }
 
+  /** Whether the mirror follows nothing under its name. */
   public boolean retired() {
-    return state.equals(RETIRED);
+    return state.equals(RETIRED) || state.equals(KEPT);
   }
 
   /** {@code lastCut} is the position at which it had this status. */
   TableStatus then(String next, @Nullable String why, long lastCut) {
-    return new TableStatus(next, next.equals(EXACT) ? 0 : exact() ? lastCut : pos, why);
+    boolean hasNoFormerPos = next.equals(EXACT) || next.equals(KEPT);
+    return new TableStatus(next, hasNoFormerPos ? 0 : exact() ? lastCut : pos, why);
   }
 }

@@ -47,6 +47,9 @@ public final class MirrorVerifier {
   /** A mirror that has been away for longer is not waited for. */
   private static final Duration RESTART = Duration.ofSeconds(10);
 
+  private static final String OWN_ROWS =
+      "only its own rows were compared; any children by INHERITS are not under it in the mirror";
+
   /** A table that has no finding yet. */
   private static final class Open {
     final Session.Listing listing;
@@ -294,7 +297,12 @@ public final class MirrorVerifier {
     if (audit.obstacle().isPresent()) {
       retry(table, audit.obstacle().get());
     } else if (unequal.isEmpty() && audit.flaws().isEmpty()) {
-      conclude(new Finding.Exact(name, audit.sourceRows(), false, List.of()));
+      conclude(
+          new Finding.Exact(
+              name,
+              audit.sourceRows(),
+              false,
+              table.listing.hasChildren() ? List.of(OWN_ROWS) : List.of()));
     } else if (unequal.isEmpty()
         || (audit.sawAllBelow(barrier)
             && (table.suspects.containsAll(unequal)

@@ -61,6 +61,10 @@ final class FedMirror implements AutoCloseable {
     return new Schema("public." + table, "public", table, 0, all, key, lanes, identity);
   }
 
+  void passTime() {
+    pos++;
+  }
+
   /** The schema as one that holds from the present position on. */
   Schema fromNow(Schema schema) {
     return new Schema(

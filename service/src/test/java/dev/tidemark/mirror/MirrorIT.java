@@ -2,6 +2,7 @@ package dev.tidemark.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Sources;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
@@ -270,6 +271,20 @@ class MirrorIT {
       mirror
           .startTowards("postgresql://postgres@127.0.0.1:%d/down".formatted(Ports.free()))
           .awaitOutput("Waiting for the target", Programs.PATIENCE);
+    }
+  }
+
+  @Test
+  @KnownIssue("the topics do not say which tables inherit from another")
+  void aParentByInheritanceHasItsChildrensRows() {
+    server.execute(
+        "CREATE TABLE years (n int); CREATE TABLE year_1 () INHERITS (years); INSERT INTO year_1 VALUES (1)");
+    try (TestMirror mirror = new TestMirror(rig, "inheriting")) {
+      mirror.start("public.years", "public.year_1");
+      mirror.await("SELECT count(*) FROM tidemark_mirror.tables WHERE exact", "2");
+      assertThat(mirror.query("SELECT count(*) FROM years")).isEqualTo("1");
+    } finally {
+      server.execute("DROP TABLE years CASCADE");
     }
   }
 

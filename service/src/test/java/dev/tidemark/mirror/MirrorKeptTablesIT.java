@@ -257,12 +257,12 @@ class MirrorKeptTablesIT {
   }
 
   @Test
-  void aRootWithOnlyKeptPartitionsIsExact() {
+  void aRootWithOnlyKeptPartitionsIsNeitherExactNorBehind() {
     drop(OLD);
     drop(YOUNG);
     mirror.cut();
-    assertThat(mirror.rows("SELECT name, state FROM tidemark_mirror.tables"))
-        .containsExactly("(public.t,exact)");
+    assertThat(mirror.rows("SELECT name, state, exact, last_exact_pos FROM tidemark_mirror.tables"))
+        .containsExactly("(public.t,kept,,)");
   }
 
   @Test
@@ -276,6 +276,77 @@ class MirrorKeptTablesIT {
         .containsExactly(
             "the mirror's public.t has the rows of public.stranger, which is not one of its partitions",
             "the mirror's public.t lacks its kept partition " + kept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aColumnThatOnlyOnePartitionHasRebuiltIsNotTakenFromAKeptOne(boolean hasASibling) {
+    if (hasASibling) {
+      copy(schema("youngest#3", 1, NO_KEY, "1 a integer", "2 b integer"), 5L, 6L);
+    }
+    drop(OLD);
+    mirror.cut();
+    migrate(
+        new Alteration(List.of("a"), Map.of(), Map.of("a", 9L)),
+        "young#2",
+        "6 b integer",
+        "7 a integer");
+    mirror.cut();
+    assertThat(keptRows()).containsExactly("(1,2)");
+  }
+
+  @Test
+  void aKeptColumnDoesNotPassForOneThatHasItsNameAfterANewCopy() {
+    drop(OLD);
+    mirror.cut();
+    mirror.truncate(YOUNG, 0, RECOPY);
+    Schema young = schema("young#2", 1, NO_KEY, "7 a integer", "6 b integer");
+    copy(young, 9L, 4L);
+    mirror.live(young);
+    mirror.cut();
+    assertThat(mirror.rows("SELECT a, b FROM t")).containsExactly("(9,4)");
+    assertThat(keptRows()).containsExactly("(1,2)");
+  }
+
+  @Test
+  void aColumnThatAllPartitionsHaveReplacedIsReplacedInAKeptOne() {
+    copy(schema("youngest#3", 1, NO_KEY, "1 a integer", "2 b integer"), 5L, 6L);
+    drop(OLD);
+    mirror.cut();
+    migrate(B_REPLACES_A, "young#2", "6 a integer");
+    migrate(B_REPLACES_A, "youngest#3", "2 a integer");
+    mirror.cut();
+    assertThat(mirror.rows("TABLE t")).containsExactly("(2)", "(4)", "(6)");
+  }
+
+  @Test
+  void aTableWithAPolicyAndACheckIsKeptWithThemAndItsIndex() {
+    mirror.execute(
+        "CREATE INDEX mine ON old (a); CREATE POLICY few ON old USING (a > 1); ALTER TABLE old ADD CHECK (b > 0)");
+    drop(OLD);
+    mirror.cut();
+    assertThat(
+            mirror.rows(
+                "SELECT polname FROM tidemark_mirror.dropped, pg_policy, pg_index WHERE relation = polrelid AND relation = indrelid AND indexrelid = to_regclass('tidemark_dropped.mine')"))
+        .containsExactly("(few)");
+  }
+
+  @Test
+  void rowsThatAreCopiedOutOfATableAreOpenToNoMoreRolesThanItWas() {
+    mirror.execute(
+        """
+        CREATE VIEW v AS TABLE old; GRANT SELECT ON old TO pg_signal_backend; ALTER TABLE old ENABLE ROW LEVEL SECURITY;
+        ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO PUBLIC
+        """);
+    drop(OLD);
+    mirror.cut();
+    assertThat(
+            mirror.rows(
+                """
+                SELECT has_table_privilege('pg_signal_backend', oid, 'SELECT'), has_table_privilege('pg_monitor', oid, 'SELECT'), relrowsecurity
+                FROM tidemark_mirror.dropped JOIN pg_class ON oid = relation
+                """))
+        .containsExactly("(t,f,t)");
   }
 
   private void copy(Schema partition, Object... row) {
