@@ -26,7 +26,8 @@ None was timed.
 ## The design
 
 1. **A fence is repeated until its producer epoch is above all that the partitions knew before the request.** Only a coordinator that has gone back can grant a lower one, so no rival is taken for a loss.
-2. **A transaction of Tidemark's that is open both before and after the fence is aborted** (`Orphans`). A partition has one shard for good, so it is an earlier owner's. Its first record tells it from another program's.
+2. **A transaction of Tidemark's that is open both before and after the fence is aborted** (`Orphans`). A partition has one shard for good, so it is an earlier owner's.
+   At first only its first record told it from another program's, which [was not enough](bugs/takeover-aborted-another-programs-transaction.md).
    If it was committed elsewhere, `Finisher` writes it again or the takeover finds the hole. The marker has the next producer epoch. With the same one, a stuck abort would have lost the sign that it is stuck.
 3. **A writer above a stuck id is no rival, if every leader of the shard's partitions names a coordinator at which the id is stuck.** That check was there for a deposed coordinator, and a leader that has stored the writer's records knows its successor.
 4. **An owner whose commit stays hidden behind such a transaction ends**, so that a takeover follows.

@@ -250,6 +250,14 @@ public final class TableTopicSet {
     return found.keySet();
   }
 
+  /** Whether the topic is one of the fixed ones, or was taken for a table and is still that one. */
+  public boolean owns(String topic) {
+    return topics.names().isFixed(topic)
+        || (ownedTopics().containsKey(topic)
+            && foreign(topics.maker().visible(List.of(topic)).values(), Set.of(), this::ownedTopics)
+                .isEmpty());
+  }
+
   /** Those of these tables whose topics are gone, or have been made again by somebody else. */
   public List<Placement> withoutTheirTopics(List<Placement> tables) {
     Map<String, Uuid> owned = ownedTopics();

@@ -4,10 +4,19 @@ import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
+import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,17 +24,25 @@ import org.slf4j.LoggerFactory;
  * Ends the transactions of a shard that no coordinator will, as Kafka's log of transactions has
  * lost its end. Each would hide all later records of its partition from consumers.
  *
- * <p>A partition has one shard for good. So a transaction of Tidemark's that is open there both
- * before and after an owner's fence is an earlier owner's, whatever its producer id. It is aborted,
- * which guesses nothing: if it was committed elsewhere, the takeover finishes it or finds the hole.
+ * <p>A partition of the pipeline's has one shard for good. So a transaction that is open there both
+ * before and after an owner's fence is an earlier owner's, unless its records or its coordinator
+ * show it to be another program's. It is aborted, which guesses nothing: if it was committed
+ * elsewhere, the takeover finishes it or finds the hole.
  */
 final class Orphans {
   private static final Logger LOG = LoggerFactory.getLogger(Orphans.class);
 
+  private final BrokerClient brokerClient;
+  private final String firstId;
+  private final Predicate<String> ownsTopic;
   private final TransactionMarkers markers;
   private final Fetches fetches;
 
-  Orphans(BrokerClient brokerClient) {
+  /** {@code firstId} is that of the shard's {@link TransactionalIds}. */
+  Orphans(BrokerClient brokerClient, String firstId, Predicate<String> ownsTopic) {
+    this.brokerClient = brokerClient;
+    this.firstId = firstId;
+    this.ownsTopic = ownsTopic;
     markers = new TransactionMarkers(brokerClient);
     fetches = new Fetches(brokerClient, () -> {});
   }
@@ -41,12 +58,30 @@ final class Orphans {
     left.retainAll(
         openIn(
             earlier.stream().map(TransactionMarkers.Open::partition).collect(Collectors.toSet())));
-    left.stream().filter(this::isTidemarks).forEach(this::abort);
+    left.stream().filter(this::isTheShards).forEach(this::abort);
   }
 
-  /** One whose records have all been deleted counts too, as an abort then harms nobody. */
-  boolean isTidemarks(TransactionMarkers.Open open) {
-    return !ForeignRecords.isIn(
+  /** A table that was refused another program's topic still has a route there. */
+  boolean isTheShards(TransactionMarkers.Open open) {
+    return ownsTopic.test(open.partition().topic())
+        && !beginsWithAForeignRecord(open)
+        && !hasAnotherId(open.producerId());
+  }
+
+  /** A broker lists only the ids that this user may see. */
+  private boolean hasAnotherId(long producerId) {
+    var question = new ListTransactionsRequestData().setProducerIdFilters(List.of(producerId));
+    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+    brokerClient
+        .findBrokers()
+        .forEach(broker -> requests.put(broker, new ListTransactionsRequest.Builder(question)));
+    return brokerClient.call(requests).values().stream()
+        .flatMap(answer -> ((ListTransactionsResponse) answer).data().transactionStates().stream())
+        .anyMatch(listed -> !(listed.transactionalId() + "-").startsWith(firstId + "-"));
+  }
+
+  private boolean beginsWithAForeignRecord(TransactionMarkers.Open open) {
+    return ForeignRecords.isIn(
         fetches,
         open.partition(),
         open.startOffset(),

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -67,8 +68,15 @@ public final class ProducerFencer {
    *
    * @param partitions gives all that they can have written to
    * @param disown makes sure, durably, that no owner will go on from their output
+   * @param ownsTopic whether one of those partitions' topics is the pipeline's
    */
-  public record Past(Supplier<Set<TopicPartition>> partitions, Runnable disown) {}
+  public record Past(
+      Supplier<Set<TopicPartition>> partitions, Runnable disown, Predicate<String> ownsTopic) {
+    /** For one who is to end no {@link Orphans}. */
+    public Past(Supplier<Set<TopicPartition>> partitions, Runnable disown) {
+      this(partitions, disown, _ -> false);
+    }
+  }
 
   /**
    * What was seen before a request to fence.

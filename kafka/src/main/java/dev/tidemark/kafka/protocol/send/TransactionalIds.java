@@ -37,7 +37,7 @@ public final class TransactionalIds {
   /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
   public TransactionalIds(
       BrokerClient brokerClient, String first, int timeoutMillis, ProducerFencer.Past past) {
-    Orphans orphans = new Orphans(brokerClient);
+    Orphans orphans = new Orphans(brokerClient, first, past.ownsTopic());
     Set<TransactionMarkers.Open> openBefore = orphans.openIn(past.partitions().get());
     OldestPair oldest = new OldestPair(brokerClient, first);
     OptionalInt from = oldest.read();

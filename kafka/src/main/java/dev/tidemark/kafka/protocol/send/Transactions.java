@@ -78,6 +78,7 @@ public final class Transactions {
   private final TransactionMarkers markers;
   private final Set<TopicPartition> joined = new HashSet<>();
   private final TransactionalIds ids;
+  private final Orphans orphans;
   private volatile ProducerEpoch own;
   private @Nullable ProducerEpoch spare;
   private long renewNanos;
@@ -105,6 +106,7 @@ public final class Transactions {
     markers = new TransactionMarkers(brokerClient);
     renewNanos = System.nanoTime() + RUN.toNanos();
     ids = new TransactionalIds(brokerClient, id, timeoutMillis, past);
+    orphans = new Orphans(brokerClient, id, past.ownsTopic());
     own = ids.main();
     spare = ids.spare();
   }
@@ -304,9 +306,8 @@ public final class Transactions {
 
   /** It would hide this commit from consumers, and only a takeover can end it. */
   private void requireNoOrphan() {
-    Orphans orphans = new Orphans(brokerClient);
     for (TransactionMarkers.Open open : orphans.openIn(unsettled.keySet())) {
-      if (orphans.isTidemarks(open)) {
+      if (orphans.isTheShards(open)) {
         throw new PipelineException("another owner's transaction is open in " + open.partition());
       }
     }

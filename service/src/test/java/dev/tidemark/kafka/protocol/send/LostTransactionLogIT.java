@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Kafka's log of transactions is put back to an older copy, as by a power loss, while the shards'
@@ -114,20 +117,40 @@ class LostTransactionLogIT {
   @Test
   void anOwnerWhoseCommitIsHiddenByAForgottenTransactionGivesWayToOneThatAbortsIt() {
     Case hidden = new Case("hidden").takeOver().commit(1);
-    hidden.openAnother("pos");
+    hidden.openAnother("_shard-0-spare-9", "pos");
 
     assertThatThrownBy(() -> hidden.commit(2)).hasMessageContaining("transaction is open in");
     hidden.assertThatItGoesOn();
   }
 
-  @Test
-  void anotherProgramsTransactionIsLeftToThatProgram() {
-    Case shared = new Case("shared").takeOver().commit(1);
-    var other = shared.openAnother("its own");
+  @ParameterizedTest
+  @CsvSource({"listed, other, pos", "unmarked, _shard-0-spare-9, own"})
+  void anotherProgramsTransactionIsLeftToThatProgram(String name, String id, String header) {
+    Case shared = new Case(name).takeOver().commit(1);
+    var other = shared.openAnother(id, header);
     shared.takeOver().commit(2);
     other.commitTransaction();
 
     Observe.await(() -> Observe.committed(shared.pipeline, shared.table.topic(), 0).size() == 3);
+  }
+
+  @Test
+  void aTransactionInATopicThatThePipelineHasNotTakenIsLeftAlone() throws Exception {
+    Case refused = new Case("taken");
+    Placement foreign = Samples.placement("taken", "foreign", 0);
+    try (Clients clients = new Clients(refused.options)) {
+      clients
+          .admin()
+          .createTopics(List.of(new NewTopic(foreign.topic(), 1, (short) 1)))
+          .all()
+          .get();
+    }
+    var other = refused.openAnother(foreign.topic(), "_shard-0-spare-9", "pos");
+    refused.pipeline.catalog().add(List.of(new Catalog.Route(2, foreign)));
+    refused.takeOver();
+    other.commitTransaction();
+
+    Observe.await(() -> Observe.committed(refused.pipeline, foreign.topic(), 0).size() == 1);
   }
 
   private static final class Case {
@@ -186,17 +209,21 @@ class LostTransactionLogIT {
       return this;
     }
 
+    KafkaProducer<byte[], byte[]> openAnother(String id, String header) {
+      return openAnother(table.topic(), id, header);
+    }
+
     /** Under an id that no owner fences, and with one record that has this header. */
-    KafkaProducer<byte[], byte[]> openAnother(String header) {
+    KafkaProducer<byte[], byte[]> openAnother(String topic, String id, String header) {
       Map<String, Object> properties = pipeline.clientProperties();
-      properties.put("transactional.id", options.name() + ".other");
+      properties.put("transactional.id", options.name() + "." + id);
       properties.put("transaction.timeout.ms", 900_000);
       var other =
           new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
       OPENED.push(() -> other.close(Duration.ZERO));
       other.initTransactions();
       other.beginTransaction();
-      var record = new ProducerRecord<byte[], byte[]>(table.topic(), "other".getBytes(UTF_8));
+      var record = new ProducerRecord<byte[], byte[]>(topic, "other".getBytes(UTF_8));
       record.headers().add(header, "0".getBytes(UTF_8));
       var _ = other.send(record);
       other.flush();
