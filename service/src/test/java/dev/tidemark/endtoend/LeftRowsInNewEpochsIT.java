@@ -44,6 +44,25 @@ class LeftRowsInNewEpochsIT extends LeftRowsFixture {
     sinks.assertHas("root", "2a", "3b");
   }
 
+  @Test
+  void aDetachedPartitionThatReturnsAfterALostCatalogStopsUntilItsLeftRowsAreDeleted() {
+    rig.set("tables.\"public.root\".on_drop", "ignore");
+    start();
+    server.execute("ALTER TABLE root DETACH PARTITION root_a", "DELETE FROM root_a WHERE id = 1");
+    sinks.awaitLive();
+    rig.watch()
+        .await(
+            "its first lane is forgotten",
+            () -> lanes().allMatch(lane -> lane.placement().version() > 0));
+    beginNewEpoch("rig._catalog");
+    sinks.awaitLive();
+    server.execute("ALTER TABLE root ATTACH PARTITION root_a FOR VALUES IN (1, 2)");
+
+    sinks.awaitInStatus(CLOSED, 1);
+    rig.run("resnapshot", "--fresh", "root_a").succeeded();
+    sinks.assertHas("root", "2a", "3b");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"rig._checkpoints", "rig._catalog"})
   void aNameStaysClosedThroughNewEpochsBeforeAndAfterItsNamesakeComes(String lost) {

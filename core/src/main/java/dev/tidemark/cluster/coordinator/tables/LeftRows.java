@@ -56,7 +56,8 @@ final class LeftRows {
           Stream.ofNullable(before.tombstone())
               .flatMap(dead -> dead.leftRows().stream())
               .filter(rows -> lanes.stream().noneMatch(lane -> lane.lane() == rows.lane()));
-    } else if (before.earlier().stream().anyMatch(old -> old.topic().equals(next.topic()))) {
+    } else {
+      // A catalog that was rebuilt knows no earlier placements, but the last reports do.
       Stream<LaneProgress> unforgotten =
           before.earlier().stream()
               .filter(old -> old.topic().equals(next.topic()))
