@@ -1,5 +1,6 @@
 package dev.tidemark.recovery;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.config.Config;
@@ -41,8 +42,11 @@ record Debts(
     Prospect.Sinks sinks,
     LeftRowRules leftRows,
     Map<Placement.Id, List<LaneProgress>> lanes) {
-  /** {@code endings} are the last reports of all lanes that have ended, the latest last. */
-  List<Debt> of(ShardProgress report, List<ShardProgress> endings) {
+  /**
+   * @param endings the last reports of all lanes that have ended, the latest last
+   * @param unemptied the {@link LostEndings} of all shards
+   */
+  List<Debt> of(ShardProgress report, List<ShardProgress> endings, List<LaneProgress> unemptied) {
     Map<Placement.Slot, LaneProgress> ended = new TreeMap<>();
     endings.forEach(last -> last.lanes().forEach(lane -> ended.put(lane.slot(), lane)));
     Map<Placement.Slot, Optional<Debt>> debts = new TreeMap<>();
@@ -60,7 +64,29 @@ record Debts(
             }
           }
         });
+    unemptied.stream()
+        .filter(lane -> lane.placement().shards().get(lane.lane()) == report.shard())
+        .forEach(lane -> debts.put(lane.slot(), Optional.of(again(lane))));
     return debts.values().stream().flatMap(Optional::stream).toList();
+  }
+
+  /** Nothing says how many of its last records are lost, or which of them a sink has read. */
+  private Debt again(LaneProgress ended) {
+    Settings settings = requireNonNull(ended.settings());
+    Abandoned all = new Abandoned(ended.ownSeq(), null, true, 0);
+    return new Debt(
+        new Capture(shape(ended.placement().table()), ended.placement(), settings, List.of()),
+        ended.lane(),
+        ended,
+        sinks == Prospect.Sinks.EMPTIED && !settings.format().hasTruncate()
+            ? all.needingNone()
+            : all,
+        0,
+        settings.ignoresDrops());
+  }
+
+  private Shape shape(TableName name) {
+    return shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
   }
 
   /**
@@ -91,7 +117,7 @@ record Debts(
     // A move's mark decides on the rows of the table that moves, but never on an earlier one's.
     boolean awaitsItsMove = hasMoved && (last == null || !last.closed());
     boolean hasOnlyEvents = hasOnlyEvents(config, record, last);
-    Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
+    Shape shape = shape(name);
     if (hasOnlyEvents
         && !retired
         && !hasMoved

@@ -1,11 +1,9 @@
 package dev.tidemark.recovery;
 
-import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
-import dev.tidemark.model.table.Placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +43,8 @@ final class LeftTracks {
 
   private static Map<Track, Long> seqs(LaneProgress lane) {
     Map<Track, Long> seqs = new HashMap<>();
-    seqs.put(track(lane.placement(), lane.lane()), lane.seq());
-    lane.eventsPlacement().ifPresent(events -> seqs.put(track(events, 0), lane.earlySeq()));
+    seqs.put(Track.of(lane.placement(), lane.lane()), lane.seq());
+    lane.eventsPlacement().ifPresent(events -> seqs.put(Track.of(events, 0), lane.earlySeq()));
     return seqs;
-  }
-
-  private static Track track(Placement table, int lane) {
-    return new Track(
-        new Destination(table.topic(), table.partition(lane)), table.table().toString());
   }
 }

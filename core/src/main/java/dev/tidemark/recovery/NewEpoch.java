@@ -7,6 +7,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.Halts;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.follow.relay.WrongSourceException;
@@ -23,6 +24,7 @@ import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,13 +86,16 @@ public final class NewEpoch {
   /** Does what was shown, unless the pipeline's halt has changed since. */
   public void begin(Prospect shown) {
     if (shown.question().isPresent()) {
+      if (shown.question().get().equals(Prospect.RUNNING_QUESTION)) {
+        stopAll(bindingOf(shown).orElseThrow());
+      }
       throw new IllegalStateException(shown.question().get());
     }
     Optional<Binding> last = bindingOf(shown);
     boolean whole = shown.shards().isEmpty();
     if (whole && shown.halt().filter(Halt::isOfAll).isEmpty()) {
       // Only the last step lifts the halt, so no shard is stopped unless all can be taken over.
-      var _ = remains.withShards(0, remains.shards(), OWNER, (shard, _) -> shard);
+      fenceAll();
     }
     LeftRowRules leftRows = survey.leftRows();
     // A run that was cut short may have buried the names that it had yet to look for.
@@ -143,8 +148,11 @@ public final class NewEpoch {
             leftRows,
             allLanes);
     List<ShardProgress> forgotten = catalog.endings();
+    List<LaneProgress> unemptied = LostEndings.among(remains, catalog.tables(), reports, forgotten);
+    Map<Integer, List<Debt>> byShard = new HashMap<>();
+    reports.forEach(report -> byShard.put(report.shard(), debts.of(report, forgotten, unemptied)));
     List<Debt> owed =
-        reports.stream().flatMap(report -> debts.of(report, forgotten).stream()).toList();
+        shards.stream().flatMap(shard -> requireNonNull(byShard.get(shard)).stream()).toList();
     Set<TableName> present = new HashSet<>(debts.present());
     owed.forEach(debt -> present.add(debt.capture().name()));
     // A rebuilt catalog takes any table with a last report for buried.
@@ -174,7 +182,7 @@ public final class NewEpoch {
     for (ShardProgress report : reports) {
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
         turn.confirm();
-        List<Debt> own = debts.of(report, forgotten);
+        List<Debt> own = requireNonNull(byShard.get(report.shard()));
         log.keepParked(LeftTracks.of(report, forgotten, own));
         BlankShard.commit(
             report,
@@ -311,6 +319,17 @@ public final class NewEpoch {
     if (!binding.admits(address, session.identity())) {
       throw new WrongSourceException(binding.address(), address);
     }
+  }
+
+  /** Returns once no shard emits any more. */
+  private void stopAll(Binding binding) {
+    fenceAll();
+    var _ = Halts.raise(catalog, binding, Halt.ofAll(Halt.WENT_BACK));
+    fenceAll();
+  }
+
+  private void fenceAll() {
+    var _ = remains.withShards(0, remains.shards(), OWNER, (shard, _) -> shard);
   }
 
   private ShardProgress fence(int shard) {

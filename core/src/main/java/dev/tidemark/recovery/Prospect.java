@@ -33,6 +33,8 @@ public record Prospect(
       "Kafka may have restarted since the last merged change, so nothing shows whether it has lost records that debezium sinks have read; add --kafka-restored if it may have, or else --kafka-intact";
   static final String SINKS_QUESTION =
       "Kafka may have lost records that debezium sinks have read from the tables' own topics, and even which those were; empty the tables of every such sink, or move them aside, and then add --kafka-restored --emptied. Only the tables that are copied again are refilled, so move the others aside, and leave the sinks of events topics as they are";
+  static final String RUNNING_QUESTION =
+      "some shards had not stopped, and no record could take back what they send an emptied sink of a debezium table with no key; with --yes the command stops them all. After that, let the sinks read to the end, empty the tables of every such sink or move them aside, and run it with --kafka-restored --emptied";
 
   /** What sinks may hold, beside the rows of the records that Kafka has. */
   public enum Sinks {

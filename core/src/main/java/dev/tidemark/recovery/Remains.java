@@ -2,6 +2,7 @@ package dev.tidemark.recovery;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -57,6 +58,11 @@ public interface Remains {
 
   /** The highest seq at which any lane has been described. It is so wherever its seq jumps. */
   long describedSeq();
+
+  /** Whether the lane's topic lacks the last records that a report at this position has counted. */
+  default boolean lacksLastRecords(LaneProgress lane, long pos) {
+    return false;
+  }
 
   /** Lets the pipeline use these tables' topics, though they were deleted and made again. */
   default void readoptTopics(List<Placement> tables) {}

@@ -1,5 +1,6 @@
 package dev.tidemark.recovery;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
@@ -89,7 +90,9 @@ public record Survey(Config config, Remains remains, Session session) {
     }
     Sinks sinks = sinks(halt, fate);
     Optional<String> question = Optional.empty();
-    if (sinks == Sinks.AHEAD && shards.isEmpty() && mayHaveDebeziumSinks(copied)) {
+    if (fate.isRestored() && mayFeedAKeylessSink(halt)) {
+      question = Optional.of(Prospect.RUNNING_QUESTION);
+    } else if (sinks == Sinks.AHEAD && shards.isEmpty() && mayHaveDebeziumSinks(copied)) {
       question = Optional.of(Prospect.SINKS_QUESTION);
     } else if (sinks == Sinks.IN_STEP
         && fate == KafkaFate.UNSAID
@@ -157,6 +160,24 @@ public record Survey(Config config, Remains remains, Session session) {
                 .flatMap(lane -> Stream.ofNullable(lane.settings()))
                 .map(Settings::format))
         .anyMatch(format -> format.hasKeyedSinks());
+  }
+
+  /**
+   * Whether a shard that has not stopped has such a lane. An emptied sink gets no deletes for it.
+   */
+  private boolean mayFeedAKeylessSink(Optional<Halt> halt) {
+    List<TableName> running =
+        reports().stream()
+            .filter(report -> halt.filter(some -> some.covers(report.shard())).isEmpty())
+            .flatMap(report -> report.lanes().stream())
+            .filter(lane ->
+                lane.isCaptured() && requireNonNull(lane.settings()).format().hasKeyedSinks())
+            .map(lane -> lane.placement().table())
+            .toList();
+    Map<TableName, Shape> shapes = running.isEmpty() ? Map.of() : remains.lastShapes();
+    return running.stream()
+        .map(shapes::get)
+        .anyMatch(shape -> shape != null && shape.key().isEmpty());
   }
 
   Optional<Halt> halt() {

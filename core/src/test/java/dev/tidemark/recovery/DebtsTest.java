@@ -218,7 +218,9 @@ class DebtsTest {
     assertThat(debts("", own)).singleElement().matches(Debt::isDoubted);
 
     ShardProgress later = ShardProgress.ending(0, 1, other.lane().generation(), 0, own);
-    assertThat(debts("").of(later, List.of())).singleElement().matches(debt -> !debt.isDoubted());
+    assertThat(debts("").of(later, List.of(), List.of()))
+        .singleElement()
+        .matches(debt -> !debt.isDoubted());
   }
 
   @Test
@@ -226,7 +228,7 @@ class DebtsTest {
     listed.put(ID + 1, TABLE.name());
     record = record.buried(IGNORING.raise(Tombstone.of(TABLE.placement(), List.of())));
 
-    assertThat(debts(IGNORE).of(reportOfNoLane(), List.of())).isEmpty();
+    assertThat(debts(IGNORE).of(reportOfNoLane(), List.of(), List.of())).isEmpty();
   }
 
   @Test
@@ -234,7 +236,7 @@ class DebtsTest {
     listed.put(ID, TABLE.name());
     buryAsANewEpochDoes(LIVE, debts("", LIVE));
 
-    assertThat(debts("").of(reportOfNoLane(), List.of())).hasSize(1);
+    assertThat(debts("").of(reportOfNoLane(), List.of(), List.of())).hasSize(1);
   }
 
   @ParameterizedTest
@@ -259,7 +261,7 @@ class DebtsTest {
     listed.put(ID, TABLE.name());
     buryAsANewEpochDoes(IGNORING, debts(IGNORE, IGNORING));
     listed.clear();
-    assertThat(debts(IGNORE).of(reportOfNoLane(), List.of())).isEmpty();
+    assertThat(debts(IGNORE).of(reportOfNoLane(), List.of(), List.of())).isEmpty();
     ScriptedMerger namesake = blank(List.of());
 
     namesake.mark(new Mark.Revive(record.tombstone()));
@@ -286,7 +288,7 @@ class DebtsTest {
   }
 
   private List<Debt> debts(String toml, LaneProgress last) {
-    return debts(toml).of(ShardProgress.ending(0, 1, 100, 0, last), List.of());
+    return debts(toml).of(ShardProgress.ending(0, 1, 100, 0, last), List.of(), List.of());
   }
 
   private List<Debt> debtsOfAForgottenLane(LaneProgress lane, TableState... endings) {
@@ -294,7 +296,7 @@ class DebtsTest {
         Stream.of(endings)
             .map(state -> ShardProgress.ending(0, 1, 100, 0, ended(lane, state)))
             .toList();
-    return debts("").of(last.getLast().withLanes(List.of()), last).stream()
+    return debts("").of(last.getLast().withLanes(List.of()), last, List.of()).stream()
         .filter(debt -> debt.capture().placement().version() == 0)
         .toList();
   }

@@ -31,6 +31,7 @@ import dev.tidemark.kafka.shard.KafkaJournalWriter;
 import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.kafka.shard.StoredAppends;
+import dev.tidemark.kafka.shard.TrackEnds;
 import dev.tidemark.kafka.staging.KafkaRuns;
 import dev.tidemark.kafka.staging.KafkaStaging;
 import dev.tidemark.kafka.topics.BrokerConfigs;
@@ -40,7 +41,9 @@ import dev.tidemark.kafka.topics.SettingsCheck;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.kafka.topics.WrittenTopics;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -276,6 +279,12 @@ public final class Pipeline implements Remains, AutoCloseable {
   @Override
   public long describedSeq() {
     return CatalogRecovery.describedSeq(topics);
+  }
+
+  @Override
+  public boolean lacksLastRecords(LaneProgress lane, long pos) {
+    return new TrackEnds(topics, reads)
+        .endBelow(Track.of(lane.placement(), lane.lane()), lane.seq(), pos);
   }
 
   public JournalWriter journalWriter() {

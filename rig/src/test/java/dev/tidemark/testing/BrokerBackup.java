@@ -1,7 +1,10 @@
 package dev.tidemark.testing;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.local.Broker;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 
 /** A copy of the whole disk of a rig's one broker. */
 public record BrokerBackup(Rig rig) {
@@ -23,6 +26,18 @@ public record BrokerBackup(Rig rig) {
     withBrokerDown(() -> {
       Programs.delete(disk());
       Programs.copy(backup(), disk());
+    });
+  }
+
+  /** Puts back only the partitions with these names, such as {@code rig.progress-0}. */
+  public void putBackOnly(Predicate<String> partitions) {
+    withBrokerDown(() -> {
+      for (String name : requireNonNull(backup().toFile().list())) {
+        if (partitions.test(name)) {
+          Programs.delete(disk().resolve(name));
+          Programs.copy(backup().resolve(name), disk().resolve(name));
+        }
+      }
     });
   }
 

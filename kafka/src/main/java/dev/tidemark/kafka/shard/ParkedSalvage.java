@@ -2,11 +2,9 @@ package dev.tidemark.kafka.shard;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.LargeRowLock;
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
-import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Backlog;
@@ -36,7 +34,7 @@ final class ParkedSalvage {
     static final Id NONE = new Id(0, 0);
 
     static Id of(LooseRecord record) {
-      return new Id(number(record, Headers.SEQ), number(record, DebeziumCodec.PART));
+      return new Id(record.number(Headers.SEQ), record.number(DebeziumCodec.PART));
     }
 
     boolean follows(Id other) {
@@ -106,7 +104,7 @@ final class ParkedSalvage {
         || !id.follows(delivered.computeIfAbsent(track, this::lastInItsTopic))) {
       return;
     }
-    long freshSeq = number(item.record(), Headers.FRESH_SEQ);
+    long freshSeq = item.record().number(Headers.FRESH_SEQ);
     if (freshSeq > freshSeqs.getOrDefault(track, 0L)) {
       freshSeqs.put(track, freshSeq);
       backlogs.remove(track);
@@ -118,33 +116,7 @@ final class ParkedSalvage {
             new Backlog(first.from(), next.end(), first.bytes() + next.bytes(), REASON));
   }
 
-  /** The partition may be long and hold other tables, so it reads ever more of its end. */
   private Id lastInItsTopic(Track track) {
-    TopicPartition partition = Destinations.partition(track.to());
-    Topics.Extent extent =
-        topics.exists(partition.topic()) ? topics.extent(partition) : new Topics.Extent(0, 0);
-    Id[] last = {Id.NONE};
-    for (long from = extent.end(); last[0].equals(Id.NONE) && from > extent.start(); ) {
-      from -= 1 + 7 * (extent.end() - from);
-      reads.committed(
-          partition,
-          Math.max(from, extent.start()),
-          record -> {
-            if (Headers.text(record, Headers.TABLE).equals(track.table())) {
-              last[0] = Id.of(LooseRecord.of(record));
-            }
-            return true;
-          });
-    }
-    return last[0];
-  }
-
-  /** Zero if the record has no such header. */
-  private static long number(LooseRecord record, Slice name) {
-    return record.headers().stream()
-        .filter(header -> header.getKey().equals(name))
-        .mapToLong(header -> Long.parseLong(header.getValue().text()))
-        .findFirst()
-        .orElse(0);
+    return new TrackEnds(topics, reads).of(track).map(Id::of).orElse(Id.NONE);
   }
 }

@@ -177,7 +177,7 @@ public final class TopicMaker {
   }
 
   /** Also leaves out the denied ones, so it says nothing of a topic that it leaves out. */
-  Map<String, TopicDescription> visible(Collection<String> names) {
+  public Map<String, TopicDescription> visible(Collection<String> names) {
     return known(admin.describeTopics(names).topicNameValues(), name -> name, _ -> {});
   }
 

@@ -103,6 +103,15 @@ public record LooseRecord(
     batch.addPacked(key, packedValue);
   }
 
+  /** Zero if it has no such header. */
+  public long number(Slice name) {
+    return headers.stream()
+        .filter(header -> header.getKey().equals(name))
+        .mapToLong(header -> Long.parseLong(header.getValue().text()))
+        .findFirst()
+        .orElse(0);
+  }
+
   public String table() {
     return headers.stream()
         .filter(header -> header.getKey().equals(Headers.TABLE))
