@@ -60,6 +60,8 @@ On PostgreSQL 18, on a machine with a load of 60 to 70, so the figures are rough
 
 `pg_locks` copies the whole lock table, so that part grows with the square of the tables in one transaction. It was a fifth of the time for 700 tables by `LIKE`, which take 7,000 locks, about all that stock settings allow. No function lists one session's locks.
 
+The second tester found a temporary table from 700 captured partitions five times slower than under 0.8.0, as each partition was judged alone. Captured tables are now set aside by one query. That was not timed again. Partitions that are not captured are still judged one by one.
+
 ## What remains
 
 - A temporary table with its own columns that an earlier transaction filled is the application's copy, like any such table. `RESET ALL` forgets a session's notes.

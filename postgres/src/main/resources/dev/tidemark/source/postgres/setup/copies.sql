@@ -81,6 +81,23 @@ BEGIN
     SELECT c.oid @user_tables@ AND c.oid = ANY (ARRAY(TABLE used)) AND c.relkind IN ('r', 'p'));
 END $$;
 
+-- Those of these relations whose rows may not be coming out. A table stays published when the role loses its right,
+-- and for a while when it is excluded.
+CREATE OR REPLACE FUNCTION @name@.uncaptured(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  reader CONSTANT oid := @name@.capture_role();
+  excluded CONSTANT text[] := ARRAY(SELECT as_like FROM @name@.patterns('exclude'));
+  published CONSTANT oid[] := @name@.followed(relations);
+BEGIN
+  RETURN ARRAY(
+    SELECT unnest(relations)
+    EXCEPT
+    SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid = ANY (published) AND has_any_column_privilege(reader, c.oid, 'SELECT')
+      AND has_schema_privilege(reader, relnamespace, 'USAGE') AND NOT nspname || '.' || relname LIKE ANY (excluded));
+END $$;
+
 -- What a copy of this table or view would note. Null if its rows may come out.
 CREATE OR REPLACE FUNCTION @name@.as_original(relation oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
@@ -96,9 +113,7 @@ BEGIN
     RETURN (SELECT jsonb_agg(one) FROM unnest(@name@.under_view(relation)) id, jsonb_array_elements(@name@.as_original(id)) one);
   ELSIF own.relpersistence = 't' THEN
     RETURN CASE WHEN relation = ANY (@name@.notes('temporary_copies')) THEN jsonb_build_array(own.entry) END;
-  -- A table stays published when the role loses its right, and for a while when it is excluded.
-  ELSIF @name@.published(relation) IS NOT NULL AND @name@.may_read(reader, relation)
-        AND NOT @name@.listed(relation, 'exclude') THEN
+  ELSIF @name@.uncaptured(ARRAY[relation]) = '{}' THEN
     RETURN NULL;
   END IF;
   RETURN coalesce(

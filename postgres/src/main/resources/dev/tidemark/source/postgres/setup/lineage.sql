@@ -89,7 +89,7 @@ DECLARE
   locked CONSTANT oid[] := array_remove(@name@.queried(), copy);
   -- Nobody has withheld a table that is merely outside source.include, so a report on it is no copy.
   withheld CONSTANT oid[] := ARRAY(
-    SELECT id FROM unnest(locked) id, @name@.as_original(id) originals WHERE CASE WHEN originals IS NOT NULL THEN
+    SELECT id FROM unnest(@name@.uncaptured(locked)) id, @name@.as_original(id) originals WHERE CASE WHEN originals IS NOT NULL THEN
       NOT originals @> '[{"closed": true}]' OR @name@.listed(id, 'include') OR @name@.overlap(copy, id) > 0.5 END);
   used oid[];
   named oid[];
