@@ -49,3 +49,6 @@ A detached partition whose own events topic is not shared also stays in its root
 
 `MovingEventsOracle` reads each topic alone. `EventsTopicOracle.requireWordOfAStop` asks for the first gap record as soon as a change has been missed.
 Together they failed 16 of the seeds below 700 before the fixes. `MovingEventsOracle.checkRoots` asks that a partition's change be in its root's topic, and takes a gap record for it only where the table may have to change shards.
+
+A gap from 0 needs a cause too. The oracle first took any such gap of a name that had ever had two topics, which reviewers found too loose. It now asks that the gap end just where the events go to another partition.
+That found two needless gaps in `progress`: a table's later lanes announced a change that only the first had made, and a lane that its table had left still heeded an attach.

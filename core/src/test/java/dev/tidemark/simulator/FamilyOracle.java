@@ -317,10 +317,13 @@ final class FamilyOracle implements Judge {
         rejoined.add(retire.placement().id());
       }
       if (entry instanceof Entry.Marked(long _, Mark.Created created)) {
-        eventsTopics.told(created.capture());
+        eventsTopics.told(created.capture(), begun.get(shard));
+        if (created.describedAfter() != 0) {
+          eventsTopics.moved(created.placement(), begun.get(shard));
+        }
       }
       if (entry instanceof Entry.Marked(long _, Mark.Start start)) {
-        eventsTopics.told(start.capture());
+        eventsTopics.told(start.capture(), begun.get(shard));
       }
       if (entry instanceof Entry.Begin begin) {
         begun.put(shard, begin.pos());

@@ -35,7 +35,15 @@ final class MovingEventsOracle {
 
   private final Edges edges;
   private final Map<Reader, Read> readers = new LinkedHashMap<>();
-  private final Map<TableName, Set<Destination>> destinations = new HashMap<>();
+
+  /** By name and position, where a mark has sent its events, or a record has gone. */
+  private final Map<TableName, NavigableMap<Long, Set<Destination>>> destinations = new HashMap<>();
+
+  private final Map<Placement.Id, Set<Destination>> byPlacement = new HashMap<>();
+
+  /** By name, the placement that the mark of a move has begun at each position. */
+  private final Map<TableName, Map<Long, Placement.Id>> moves = new HashMap<>();
+
   private final Map<Told, Set<String>> topicsOfHalves = new HashMap<>();
 
   MovingEventsOracle(Edges edges) {
@@ -48,7 +56,7 @@ final class MovingEventsOracle {
         readers.computeIfAbsent(
             new Reader(sent.id().table(), sent.placement().topic()),
             _ -> new Read(new TreeMap<>(), new ArrayList<>()));
-    note(sent.placement());
+    note(sent.placement(), sent.row().pos());
     EventsGap gap = sent.event().gap();
     if (gap != null) {
       read.gaps.add(new Gap(gap.from(), gap.to()));
@@ -64,16 +72,23 @@ final class MovingEventsOracle {
   }
 
   /** For each capture that a mark brings. */
-  void told(Capture table) {
+  void told(Capture table, long pos) {
     if (table.events() != null) {
-      note(table.events().placement(table.placement()));
+      note(table.events().capture(table).placement(), pos);
     }
   }
 
-  private void note(Placement events) {
+  void moved(Placement to, long pos) {
+    moves.computeIfAbsent(to.table(), _ -> new HashMap<>()).put(pos, to.id());
+  }
+
+  private void note(Placement events, long pos) {
+    Destination to = new Destination(events.topic(), events.partition(0));
+    byPlacement.computeIfAbsent(events.id(), _ -> new HashSet<>()).add(to);
     destinations
-        .computeIfAbsent(events.table(), _ -> new HashSet<>())
-        .add(new Destination(events.topic(), events.partition(0)));
+        .computeIfAbsent(events.table(), _ -> new TreeMap<>())
+        .computeIfAbsent(pos, _ -> new HashSet<>())
+        .add(to);
   }
 
   /** Whether it is a gap record that says no more than one which its topic has had. */
@@ -85,9 +100,25 @@ final class MovingEventsOracle {
             .anyMatch(gap -> gap.from() == 0 && gap.to() >= sent.event().gap().to());
   }
 
-  /** Whether it is a gap from 0 of a name whose events have gone to more than one partition. */
+  /**
+   * Whether it is a gap from 0 that ends just where the name's events go to another partition. A
+   * move goes by a report of the former lane, which may name any partition that this has had.
+   */
   boolean beginsAnotherTopic(TableName table, Gap gap) {
-    return gap.from() == 0 && destinations.getOrDefault(table, Set.of()).size() > 1;
+    NavigableMap<Long, Set<Destination>> own = destinations.getOrDefault(table, new TreeMap<>());
+    Set<Destination> there = own.get(gap.to());
+    if (gap.from() != 0 || there == null) {
+      return false;
+    }
+    Map.Entry<Long, Set<Destination>> before = own.lowerEntry(gap.to());
+    Placement.Id next = moves.getOrDefault(table, Map.of()).get(gap.to());
+    Set<Destination> former =
+        next == null
+            ? Set.of()
+            : byPlacement.getOrDefault(new Placement.Id(table, next.version() - 1), Set.of());
+    return there.size() > 1
+        || (before != null && !before.getValue().equals(there))
+        || !there.containsAll(former);
   }
 
   /** Checks the commits above {@code fromPos}, but for those that had no lane to tell of them. */

@@ -324,7 +324,9 @@ final class LaneState {
       // The loss has not made its events jump, as it had no topic for them then.
       eventsWriter.skipStrays();
     }
-    if (table != null && !EventsTopic.areSame(table.capture().events(), next)) {
+    // The first lane alone writes an events topic, so going from one to another is its gap alone.
+    boolean leavesItToTheFirst = index != 0 && eventsTopic() != null && next != null;
+    if (table != null && !leavesItToTheFirst && !EventsTopic.areSame(eventsTopic(), next)) {
       if (writesEvents()) {
         // The rest of this transaction goes elsewhere.
         eventsWriter.release();

@@ -147,7 +147,10 @@ final class SourceChanges {
    * a relay with another config may have told the others.
    */
   private static void redirectEvents(LaneState lane, Entry.Altered altered) {
-    if (lane.index != 0 || !lane.isOf(altered.relation()) || lane.work() instanceof Work.Retired) {
+    if (lane.index != 0
+        || !lane.isOf(altered.relation())
+        || lane.work() instanceof Work.Retired
+        || lane.events().left(Events.Departure.MOVED)) {
       return;
     }
     if (altered.now() instanceof Description.Usable(Shape now)
