@@ -19,7 +19,7 @@ class ShortcutsTest {
         "merge/window/Reconciler",
         "count += window.count();",
         "count = Math.max(0, window.count());"),
-    REPLAY_WHOLE_WINDOW("merge/window/Windows", "!tokenOf.apply(kept).sees(txid)", "true"),
+    REPLAY_WHOLE_WINDOW("merge/window/Windows", "!tokenOf.apply(kept).test(txid)", "true"),
     WINDOW_STARTS_AT_LOW_MARK(
         "merge/window/Windows",
         "open.putIfAbsent(",
@@ -77,7 +77,9 @@ class ShortcutsTest {
         "Page.fileOf(range) == snapshot.file()",
         "true"),
     JUDGE_ALL_PAGES_BY_THE_FIRST_TOKEN(
-        "merge/window/Windows", "pages.at(ValueAxis.pageOf(located))", "high.token()"),
+        "merge/window/Windows",
+        "requireNonNull(reads.floorEntry(ValueAxis.pageOf(located))).getValue()",
+        "high.token()::sees"),
     TAKE_A_SMALL_TABLE_FOR_UNCHANGED(
         "copy/task/Repair", "digest.equals(table)", "digest.rows() == table.rows()"),
     TRUST_A_COMPARISON_UNDER_WRITES(
