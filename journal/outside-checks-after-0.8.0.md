@@ -42,4 +42,4 @@ Copying each image out of its journal batch shows no cost in a drain. The copy's
 
 ## Not landed
 
-[memory-search.patch](memory-search.patch) is a seeded search for workloads that exhaust a node's heap. It has never been run.
+[memory-search.patch](memory-search.patch) is a seeded search for workloads that exhaust a node's heap. Its one run was cut off, with no verdict.
