@@ -127,7 +127,7 @@ public record Config(
       boolean decimalStrings,
       boolean truncateEvents) {}
 
-  public record Copy(long chunkBytes, int addedLagMillis, boolean alwaysReplicate) {}
+  public record Copy(long chunkBytes, int addedLagMillis) {}
 
   /**
    * What may differ from node to node.

@@ -58,6 +58,7 @@ final class ConfigParser {
         exclusions.put(table, sorted(section.texts("exclude_columns", List.of())));
       }
     }
+    // always_replicate has no effect, but the config of an earlier release must still start.
     Section copy = root.section("copy").allowing("chunk_mb", "added_lag_ms", "always_replicate");
     return new Config(
         name,
@@ -69,8 +70,7 @@ final class ConfigParser {
         output,
         new Config.Copy(
             copy.mebibytes("chunk_mb", "4", "0.001", "32"),
-            copy.integer("added_lag_ms", 1000, 50, 60_000),
-            copy.flag("always_replicate", true)),
+            copy.integer("added_lag_ms", 1000, 50, 60_000)),
         node(root.section("node"), folder),
         Collections.unmodifiableMap(tables),
         new TablePatterns(List.copyOf(tables.keySet())),

@@ -31,12 +31,17 @@ class ConfigTest {
   @TempDir Path directory;
 
   @Test
+  void aConfigWithTheFormerSettingAlwaysReplicateStillStarts() {
+    assertThat(Config.parse(SMALLEST + "[copy]\nalways_replicate = false").copy())
+        .isEqualTo(Config.parse(SMALLEST).copy());
+  }
+
+  @Test
   void threeKeysAreEnough() {
     Config config = Config.parse(SMALLEST);
     assertThat(config.shards()).isEqualTo(8);
     assertThat(config.source().maxConnections()).isEmpty();
     assertThat(config.copy().chunkBytes()).isEqualTo(4 << 20);
-    assertThat(config.copy().alwaysReplicate()).isTrue();
     assertThat(config.node().listen().getHostString()).isEqualTo("127.0.0.1");
     assertThat(config.includes(SCANS)).isTrue();
     assertThat(config.settings(SCANS))

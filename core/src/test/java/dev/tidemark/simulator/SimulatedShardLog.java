@@ -198,7 +198,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {
     afterNextCommit(() -> {
       topics.journal.trim(journalOffset);
-      topics.staging.trim(stagingOffsets.getOrDefault(Staged.REPLICATED, 0L));
+      topics.staging.trim(stagingOffsets.getOrDefault(Staged.OWN_PARTITION, 0L));
     });
   }
 

@@ -223,14 +223,14 @@ class ShardLogIT extends OnOneBroker {
     try (ShardLog log = pipeline.openShard(0, "a")) {
       read(log, 9);
       Staged old = pipeline.stagingWriter().stage(placement, rows).getFirst();
-      log.trim(3, Map.of(Staged.REPLICATED, old.offset() + 1));
+      log.trim(3, Map.of(Staged.OWN_PARTITION, old.offset() + 1));
       commit(pipeline, log, 1);
       await(() -> log.staging().fetch(old).isEmpty());
       admin.deleteTopics(List.of(name + "._staging")).all().get();
       await(() -> !Futures.await("list", admin.listTopics().names()).contains(name + "._staging"));
       pipeline.create();
       Staged fresh = pipeline.stagingWriter().stage(placement, rows).getFirst();
-      log.trim(9, Map.of(Staged.REPLICATED, old.offset() + 1));
+      log.trim(9, Map.of(Staged.OWN_PARTITION, old.offset() + 1));
       commit(pipeline, log, 2);
       await(() -> committed(pipeline, name + "._journal", 0).size() == 1);
       assertThat(log.staging().fetch(fresh)).contains(rows.getFirst());

@@ -23,7 +23,7 @@ final class StagingFloor {
 
   void saw(Staged staged, long pos) {
     if (staged.offset() >= 0) {
-      saw(Staged.REPLICATED, staged.offset(), pos);
+      saw(Staged.OWN_PARTITION, staged.offset(), pos);
     }
     staged.copies().forEach(copy -> saw(copy.partition(), copy.offset(), pos));
   }
@@ -41,7 +41,7 @@ final class StagingFloor {
     }
   }
 
-  /** By {@link Staged.Copy#partition} or {@link Staged#REPLICATED}. */
+  /** By {@link Staged.Copy#partition} or {@link Staged#OWN_PARTITION}. */
   Map<Integer, Long> floor(long oldestLowPos) {
     Map<Integer, Long> floors = new TreeMap<>();
     partitions.forEach((number, partition) -> {

@@ -8,8 +8,9 @@ import java.util.List;
 /**
  * Where one lane's rows of a chunk are staged, and the hash of the staged bytes.
  *
- * @param offset in the shard's replicated partition; -1 if they are not there
- * @param copies where they are instead, each on another broker
+ * @param offset in the shard's own partition of staging; -1 if they are not there
+ * @param copies where they are instead. That is one record, or two in the marks of releases up to
+ *     0.8.0, whose partitions for these had one replica each.
  */
 public record Staged(
     long offset,
@@ -19,10 +20,10 @@ public record Staged(
   /** The lane has no rows in the chunk, so nothing was staged. */
   public static final Staged NOTHING = new Staged(-1, 0);
 
-  /** Stands for the shard's replicated partition, among the numbers of those that hold copies. */
-  public static final int REPLICATED = -1;
+  /** Stands for the shard's own partition, among the numbers of its further ones. */
+  public static final int OWN_PARTITION = -1;
 
-  /** A record in a partition that has one replica, and belongs to the lane's shard. */
+  /** A record in one of the further partitions that the lane's shard has for chunks. */
   public record Copy(int partition, long offset) {}
 
   public Staged(long offset, long hash) {

@@ -13,19 +13,19 @@ class StagingFloorTest {
   @Test
   void theFloorRisesOnceTheWindowsThatWereOpenAtAChunkHaveClosed() {
     floor.saw(new Staged(7, 1), 100);
-    assertThat(floor.floor(90).get(Staged.REPLICATED)).isZero();
-    assertThat(floor.floor(101).get(Staged.REPLICATED)).isEqualTo(8);
+    assertThat(floor.floor(90).get(Staged.OWN_PARTITION)).isZero();
+    assertThat(floor.floor(101).get(Staged.OWN_PARTITION)).isEqualTo(8);
     floor.saw(Staged.NOTHING, 110);
-    assertThat(floor.floor(Long.MAX_VALUE).get(Staged.REPLICATED)).isEqualTo(8);
+    assertThat(floor.floor(Long.MAX_VALUE).get(Staged.OWN_PARTITION)).isEqualTo(8);
   }
 
   @Test
   void theFloorStartsAnewWithTheTopic() {
     floor.saw(new Staged(7, 1), 100);
-    assertThat(floor.floor(Long.MAX_VALUE).get(Staged.REPLICATED)).isEqualTo(8);
+    assertThat(floor.floor(Long.MAX_VALUE).get(Staged.OWN_PARTITION)).isEqualTo(8);
     floor.saw(new Staged(0, 1), 200);
-    assertThat(floor.floor(190).get(Staged.REPLICATED)).isZero();
-    assertThat(floor.floor(Long.MAX_VALUE).get(Staged.REPLICATED)).isEqualTo(1);
+    assertThat(floor.floor(190).get(Staged.OWN_PARTITION)).isZero();
+    assertThat(floor.floor(Long.MAX_VALUE).get(Staged.OWN_PARTITION)).isEqualTo(1);
   }
 
   @Test

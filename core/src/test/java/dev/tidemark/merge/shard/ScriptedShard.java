@@ -430,7 +430,7 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   @Override
   public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {
     trimmedOffset = journalOffset;
-    long floor = trimsStaging ? stagingOffsets.getOrDefault(Staged.REPLICATED, 0L) : 0;
+    long floor = trimsStaging ? stagingOffsets.getOrDefault(Staged.OWN_PARTITION, 0L) : 0;
     chunks.keySet().removeIf(staged -> staged.offset() < floor);
   }
 

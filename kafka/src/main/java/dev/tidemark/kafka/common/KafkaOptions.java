@@ -10,28 +10,12 @@ import java.util.stream.Stream;
  *
  * @param properties passed to every client
  * @param shards used only when the pipeline is created
- * @param alwaysReplicate whether even staged chunks go only to topics that Kafka replicates
  * @param compacts whether the config asks for any table's topic to be compacted
  */
 public record KafkaOptions(
-    String name,
-    String bootstrap,
-    Map<String, String> properties,
-    int shards,
-    boolean alwaysReplicate,
-    boolean compacts) {
+    String name, String bootstrap, Map<String, String> properties, int shards, boolean compacts) {
   /** Properties with this prefix are settings for tables' topics and the early topic. */
   public static final String TOPIC_PREFIX = "topic.";
-
-  /** With no compacted topic. */
-  public KafkaOptions(
-      String name,
-      String bootstrap,
-      Map<String, String> properties,
-      int shards,
-      boolean alwaysReplicate) {
-    this(name, bootstrap, properties, shards, alwaysReplicate, false);
-  }
 
   public static KafkaOptions of(Config config) {
     return new KafkaOptions(
@@ -39,7 +23,6 @@ public record KafkaOptions(
         config.kafka().bootstrap(),
         config.kafka().properties(),
         config.shards(),
-        config.copy().alwaysReplicate(),
         Stream.concat(Stream.of(config.defaults()), config.tables().values().stream())
             .anyMatch(Config.Table::compact));
   }

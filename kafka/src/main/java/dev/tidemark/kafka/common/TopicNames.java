@@ -20,7 +20,7 @@ public record TopicNames(String pipeline) {
     return pipeline + "._" + suffix;
   }
 
-  /** Its partitions have one replica each. */
+  /** Further partitions for staged chunks. It is made for the first large copy. */
   public String chunks() {
     return internal("chunks");
   }

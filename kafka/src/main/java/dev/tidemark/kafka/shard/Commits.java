@@ -131,7 +131,7 @@ final class Commits {
     trims = new HashMap<>(Map.of(partition(Topic.JOURNAL), journalOffset));
     stagingOffsets.forEach((number, offset) ->
         trims.put(
-            number == Staged.REPLICATED
+            number == Staged.OWN_PARTITION
                 ? partition(Topic.STAGING)
                 : new TopicPartition(topics.names().chunks(), number),
             offset));

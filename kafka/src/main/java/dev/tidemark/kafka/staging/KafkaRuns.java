@@ -55,7 +55,7 @@ public final class KafkaRuns implements RunStore {
   /** How many partitions a shard has in each topic of staging that is made on demand. */
   public static Map<String, Integer> partitionsPerShard(TopicNames names) {
     return Map.of(
-        names.runs(), PARTITIONS_PER_SHARD, names.chunks(), ChunkCopies.PARTITIONS_PER_SHARD);
+        names.runs(), PARTITIONS_PER_SHARD, names.chunks(), StagingChoices.PARTITIONS_PER_SHARD);
   }
 
   /** That also corrects the settings of a topic that exists. */

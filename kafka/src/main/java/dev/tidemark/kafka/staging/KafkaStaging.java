@@ -7,14 +7,8 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.ColumnPacker;
 import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.copy.staging.StagingWriter;
-import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.common.RefusedWriteException;
-import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
-import dev.tidemark.kafka.protocol.connection.Appends;
-import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
-import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.row.Segment;
@@ -24,37 +18,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Staging: each lane of a chunk is kept for the lane's shard, as {@link ChunkCopies} if it can be,
- * and else in the shard's replicated partition.
+ * Staging: the lanes of a chunk that belong to one shard are kept in one record, for that shard.
  */
 public final class KafkaStaging implements StagingWriter {
-  /**
-   * A broker writes a partition's batches one by one, and each that waits ties up one of its eight
-   * request threads. Two keep the partition busy, and leave threads for the output.
-   */
-  private static final int WRITES_PER_SHARD = 2;
-
-  private record Part(TopicPartition partition, long hash, List<Segment> rows) {}
+  private record Part(int shard, long hash, List<Segment> rows) {}
 
   private final Bundles bundles = new Bundles();
-  private final Map<Integer, Semaphore> writes = new ConcurrentHashMap<>();
   private final RecentChunks recent =
       new RecentChunks(Runtime.getRuntime().maxMemory() / 32, System::nanoTime);
-  private final ChunkCopies copies;
-  private final BrokerClientPool brokerClients;
-  private final Topics topics;
+  private final StagedRecords records;
 
   public KafkaStaging(BrokerClientPool brokerClients, Topics topics) {
-    this.brokerClients = brokerClients;
-    this.topics = topics;
-    copies = new ChunkCopies(brokerClients, topics);
+    records = new StagedRecords(brokerClients, topics);
   }
 
   @Override
@@ -65,7 +44,7 @@ public final class KafkaStaging implements StagingWriter {
   @Override
   public List<List<Staged>> stage(List<Rows> chunks) {
     long salt = ThreadLocalRandom.current().nextLong();
-    Map<TopicPartition, List<Slice>> parts = new HashMap<>();
+    Map<Integer, List<Slice>> parts = new HashMap<>();
     List<List<@Nullable Part>> encoded = new ArrayList<>();
     for (Rows chunk : chunks) {
       encoded.add(new ArrayList<>());
@@ -76,20 +55,20 @@ public final class KafkaStaging implements StagingWriter {
           Slice bytes = Slice.of(StagingCodec.encode(chunk.lanes().get(lane), salt, packer));
           part =
               new Part(
-                  partition(chunk.placement().shards().get(lane)),
+                  chunk.placement().shards().get(lane),
                   StagingCodec.hash(bytes),
                   chunk.lanes().get(lane));
-          parts.computeIfAbsent(part.partition(), _ -> new ArrayList<>()).add(bytes);
+          parts.computeIfAbsent(part.shard(), _ -> new ArrayList<>()).add(bytes);
         }
         encoded.getLast().add(part);
       }
     }
-    Map<TopicPartition, EncodedBatch> batches = new HashMap<>();
-    parts.forEach((partition, some) -> batches.put(partition, EncodedBatch.of(Bundles.join(some))));
+    Map<Integer, EncodedBatch> batches = new HashMap<>();
+    parts.forEach((shard, some) -> batches.put(shard, EncodedBatch.of(Bundles.join(some))));
     parts.clear();
-    Map<TopicPartition, Staged> records = store(batches);
+    Map<Integer, Staged> stored = records.store(batches);
     return encoded.stream()
-        .map(lanes -> lanes.stream().map(part -> staged(part, records)).toList())
+        .map(lanes -> lanes.stream().map(part -> staged(part, stored)).toList())
         .toList();
   }
 
@@ -102,83 +81,20 @@ public final class KafkaStaging implements StagingWriter {
       return recent
           .take(shard, staged)
           .or(() ->
-              bundles.find(shard, staged, () -> fetch(shard, staged)).map(StagingCodec::decode));
+              bundles
+                  .find(shard, staged, () -> records.fetch(shard, staged))
+                  .map(StagingCodec::decode));
     } catch (DamagedDataException e) {
       return Optional.empty();
     }
   }
 
-  private Staged staged(@Nullable Part part, Map<TopicPartition, Staged> records) {
+  private Staged staged(@Nullable Part part, Map<Integer, Staged> stored) {
     if (part == null) {
       return Staged.NOTHING;
     }
-    Staged staged = requireNonNull(records.get(part.partition())).withHash(part.hash());
-    recent.offer(part.partition().partition(), staged, part.rows());
+    Staged staged = requireNonNull(stored.get(part.shard())).withHash(part.hash());
+    recent.offer(part.shard(), staged, part.rows());
     return staged;
-  }
-
-  /** Where each batch went, without a hash. */
-  private Map<TopicPartition, Staged> store(Map<TopicPartition, EncodedBatch> batches) {
-    Map<TopicPartition, Staged> records = new HashMap<>();
-    Map<TopicPartition, EncodedBatch> left = new HashMap<>();
-    Map<Integer, EncodedBatch> byShard = new HashMap<>();
-    batches.forEach((partition, batch) -> byShard.put(partition.partition(), batch));
-    Map<Integer, List<Staged.Copy>> copied = copies.write(byShard);
-    batches.forEach((partition, batch) -> {
-      List<Staged.Copy> written = copied.get(partition.partition());
-      if (written == null) {
-        left.put(partition, batch);
-      } else {
-        records.put(partition, new Staged(-1, 0, List.copyOf(written)));
-      }
-    });
-    if (!left.isEmpty()) {
-      append(left.keySet().iterator().next().partition(), left)
-          .forEach((partition, offset) -> records.put(partition, new Staged(offset, 0)));
-    }
-    return records;
-  }
-
-  private Optional<Slice> fetch(int shard, Staged staged) {
-    if (!staged.copies().isEmpty()) {
-      return copies.read(staged.copies(), record -> Bundles.holds(record, staged));
-    }
-    return brokerClients.use(client -> fetch(client, partition(shard), staged.offset()));
-  }
-
-  private Map<TopicPartition, Long> append(int shard, Map<TopicPartition, EncodedBatch> batches) {
-    Semaphore turns = writes.computeIfAbsent(shard, _ -> new Semaphore(WRITES_PER_SHARD, true));
-    try {
-      turns.acquire();
-    } catch (InterruptedException e) {
-      throw PipelineException.of("stage a chunk", e);
-    }
-    try {
-      return brokerClients.append(batches, topics::createFixed);
-    } catch (RefusedWriteException e) {
-      throw e.whileCopying();
-    } finally {
-      turns.release();
-    }
-  }
-
-  /**
-   * A lost chunk costs its table a fresh copy. A deposed leader lacks the latest ones and still
-   * answers reads, but it can take no write, so a write finds the broker that is to be believed.
-   */
-  private Optional<Slice> fetch(BrokerClient brokerClient, TopicPartition partition, long offset) {
-    Fetches fetches = new Fetches(brokerClient, topics::createFixed);
-    Optional<Slice> found = fetches.at(partition, offset);
-    if (found.isPresent()) {
-      return found;
-    }
-    EncodedBatch nothing = EncodedBatch.of(Slice.utf8(""));
-    new Appends(brokerClient, null, topics::createFixed)
-        .appendUnnumbered(Map.of(partition, nothing));
-    return fetches.at(partition, offset);
-  }
-
-  private TopicPartition partition(int shard) {
-    return topics.names().partition(Topic.STAGING, shard);
   }
 }

@@ -1,8 +1,9 @@
 /**
  * Staged chunks and scans' runs, each one record that is fetched by its offset.
  *
- * <p>A chunk is on at least two brokers before its mark is written: by Kafka's replication, or as
- * two copies that its reader writes.
+ * <p>Kafka has replicated a chunk before its mark is written, as a lost chunk cannot be read again
+ * (journal/staging-on-quick-brokers.md). The mark names its partition, so a reader is free to pick
+ * the one whose brokers have lately been quickest.
  *
  * <p>Whoever points at a record also gives its hash. So a repeated write is harmless, and a record
  * that is gone, damaged or another's is reported as missing and never merged.

@@ -7,7 +7,6 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
-import dev.tidemark.kafka.protocol.connection.TopicMetadata;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -79,9 +78,7 @@ public final class TableTopicSet {
     placements.forEach(one -> topicBytes.put(one.topic(), bytes.getOrDefault(one.table(), 0L)));
     List<Node> brokers = new ArrayList<>(topics.brokers());
     Collections.shuffle(brokers);
-    List<NewTopic> tuned =
-        new ArrayList<>(
-            ReplicaPlacement.choose(wanted, topicBytes, brokers, staging(placements, bytes)));
+    List<NewTopic> tuned = new ArrayList<>(ReplicaPlacement.choose(wanted, topicBytes, brokers));
     Set<String> placed = Set.copyOf(TopicMaker.names(tuned));
     tuned.addAll(
         firstIndexes.shrink(wanted.stream().filter(one -> !placed.contains(one.name())).toList()));
@@ -379,26 +376,5 @@ public final class TableTopicSet {
     return "the topic "
         + topic
         + " has records that this pipeline did not write, or belongs to another pipeline";
-  }
-
-  /** Where the large ones among these tables will be staged. */
-  private List<ReplicaPlacement.Staging> staging(
-      List<Placement> placements, Map<TableName, Long> bytes) {
-    Map<Integer, Long> byShard = new TreeMap<>();
-    for (Placement one : placements) {
-      long size = bytes.getOrDefault(one.table(), 0L);
-      if (size >= ReplicaPlacement.LEAST_BYTES) {
-        one.shards().forEach(shard -> byShard.merge(shard, size / one.lanes(), Long::sum));
-      }
-    }
-    if (byShard.isEmpty()) {
-      return List.of();
-    }
-    String topic = topics.names().partition(Topic.STAGING, 0).topic();
-    return brokerClients.use(client -> TopicMetadata.replicas(client, topic)).entrySet().stream()
-        .map(partition ->
-            new ReplicaPlacement.Staging(
-                partition.getValue(), byShard.getOrDefault(partition.getKey(), 0L)))
-        .toList();
   }
 }

@@ -27,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -187,14 +189,25 @@ public final class Topics {
   }
 
   /**
-   * For records whose writers make copies of their own. Returns false, and makes nothing, if the
-   * user forbids it, or there are too few brokers for it to be safe.
+   * Makes a topic with so many partitions for each shard, on other brokers than the shard's staging
+   * if it can. Returns false, and makes nothing, if there are too few brokers to choose from.
    */
-  public boolean createUnreplicated(String name, int partitions, Map<String, String> settings) {
-    if (options.alwaysReplicate() || replicas() < TopicSettings.REPLICAS) {
+  public boolean createBesideStaging(String name, int perShard, Map<String, String> settings) {
+    if (replicas() < TopicSettings.REPLICAS) {
       return false;
     }
-    ensure(List.of(plans.topic(name, partitions, Wish.of(1, settings, Map.of()))));
+    List<Node> brokers = List.copyOf(brokers());
+    String staging = names.of(Topic.STAGING);
+    var own = clients.brokerClients().use(client -> TopicMetadata.replicas(client, staging));
+    if (brokers.size() >= TopicSettings.REPLICAS && !own.isEmpty() && !exists(name)) {
+      var replicas =
+          StagingPlacement.choose(
+              List.copyOf(new TreeMap<>(own).values()), perShard, brokers, new Random());
+      var configs = plans.topic(name, 1, Wish.of(replicas(), settings, Map.of())).configs();
+      // Some hosted Kafkas let no client choose brokers. The topic is then asked for as usual.
+      var _ = maker().create(List.of(new NewTopic(name, replicas).configs(configs)));
+    }
+    create(name, shards() * perShard, settings);
     return true;
   }
 

@@ -2,20 +2,15 @@ package dev.tidemark.kafka.protocol.connection;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.ProduceResponse;
 
 /**
  * Requests that are sent once. A partition with one replica gets no other leader while its broker
@@ -27,24 +22,6 @@ public final class SingleRequests {
   private record Answer(Errors error, Optional<Slice> value) {}
 
   private SingleRequests() {}
-
-  /** Sends each leader one request with its partitions' batches. Returns what they stored. */
-  public static Map<TopicPartition, Long> produce(
-      BrokerClient brokerClient, Map<Node, Map<TopicPartition, MemoryRecords>> batches) {
-    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-    batches.forEach((leader, own) -> requests.put(leader, Appends.request(own, null)));
-    Map<TopicPartition, Long> offsets = new HashMap<>();
-    for (var answer : brokerClient.call(requests).values()) {
-      for (var topic : ((ProduceResponse) answer).data().responses()) {
-        for (var result : topic.partitionResponses()) {
-          if (result.errorCode() == Errors.NONE.code()) {
-            offsets.put(new TopicPartition(topic.name(), result.index()), result.baseOffset());
-          }
-        }
-      }
-    }
-    return offsets;
-  }
 
   /**
    * The first of a record's copies that is intact, or empty if all are gone for good. While one

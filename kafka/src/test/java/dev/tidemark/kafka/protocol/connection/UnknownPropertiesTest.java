@@ -37,6 +37,6 @@ class UnknownPropertiesTest {
 
   private static List<Problem> notes(String key) {
     return UnknownProperties.notes(
-        new KafkaOptions("p", "127.0.0.1:9092", Map.of(key, "hunter2"), 1, true));
+        new KafkaOptions("p", "127.0.0.1:9092", Map.of(key, "hunter2"), 1, false));
   }
 }

@@ -125,7 +125,8 @@ class FirstContactIT {
             "security.protocol", protocol,
             "request.timeout.ms", "3000",
             "default.api.timeout.ms", "3000");
-    try (Pipeline pipeline = Pipeline.open(new KafkaOptions("p", bootstrap, properties, 1, true))) {
+    try (Pipeline pipeline =
+        Pipeline.open(new KafkaOptions("p", bootstrap, properties, 1, false))) {
       assertThatThrownBy(pipeline::exists)
           .isInstanceOf(PipelineException.class)
           .hasMessageContaining(mistake);
