@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.connection.ReplicaRace;
 import dev.tidemark.kafka.protocol.connection.Retries;
 import dev.tidemark.kafka.protocol.connection.SingleRequests;
 import dev.tidemark.kafka.topics.Topics;
@@ -70,15 +71,15 @@ final class StagedRecords {
 
   /** Empty if Kafka no longer has the record. While its brokers cannot be reached, it throws. */
   Optional<Slice> fetch(int shard, Staged staged) {
+    List<Staged.Copy> copies = staged.copies();
+    if (copies.size() > 1) {
+      return brokerClients.use(client -> fetchUnreplicated(client, staged));
+    }
+    TopicPartition at = copies.isEmpty() ? ownPartition(shard) : partitionOf(copies.getFirst());
+    long offset = copies.isEmpty() ? staged.offset() : copies.getFirst().offset();
     return brokerClients.use(client ->
-        switch (staged.copies().size()) {
-          case 0 -> fetch(client, ownPartition(shard), staged.offset());
-          case 1 -> {
-            Staged.Copy only = staged.copies().getFirst();
-            yield fetch(client, partitionOf(only), only.offset());
-          }
-          default -> fetchUnreplicated(client, staged);
-        });
+        ReplicaRace.fetch(client, at, offset, record -> Bundles.holds(record, staged))
+            .or(() -> fetchFromLeader(client, at, offset)));
   }
 
   /** Leaves out the shards that have no choice, and all if Kafka refuses a write. */
@@ -137,7 +138,8 @@ final class StagedRecords {
    * A lost chunk costs its table a fresh copy. A deposed leader lacks the latest ones and still
    * answers reads, but it can take no write, so a write finds the broker that is to be believed.
    */
-  private Optional<Slice> fetch(BrokerClient client, TopicPartition partition, long offset) {
+  private Optional<Slice> fetchFromLeader(
+      BrokerClient client, TopicPartition partition, long offset) {
     Runnable ifMissing = () -> createTopicsOf(Set.of(partition));
     Fetches fetches = new Fetches(client, ifMissing);
     Optional<Slice> found = fetches.at(partition, offset);

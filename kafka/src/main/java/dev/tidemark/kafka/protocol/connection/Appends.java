@@ -262,11 +262,6 @@ public final class Appends {
     }
   }
 
-  static ProduceRequest.Builder request(
-      Map<TopicPartition, MemoryRecords> batches, @Nullable String transactionalId) {
-    return request(batches, transactionalId, ALL_REPLICAS);
-  }
-
   private static ProduceRequest.Builder request(
       Map<TopicPartition, MemoryRecords> batches, @Nullable String transactionalId, short acks) {
     Map<String, TopicProduceData> topics = new LinkedHashMap<>();

@@ -61,6 +61,16 @@ final class Calls {
     return open.isEmpty();
   }
 
+  int count() {
+    return open.size();
+  }
+
+  /** Closes the connections of those that are under way, so that their answers never arrive. */
+  void abandon() {
+    open.keySet().forEach(broker -> client.close(broker.idString()));
+    open.clear();
+  }
+
   /**
    * Waits until some have ended, or for so long, and returns those. One that has no answer may
    * still take effect.
