@@ -9,7 +9,7 @@ The fault model calls each of these healed. In each, a second history leaves Tid
 | A failover undoes a kept table's whole life | The same, but its topic is the only copy of rows that its owner wants. No byte says which. | `RestoreDetectorTest.norDoesAFailoverThatUndoesAForgottenKeptTable` |
 | A kept `debezium` table is dropped in a gap, and another takes its name | It is renamed and then dropped, so its rows must go. | `KeptRowsTest.thatNamesakeNeedsNoOperator` |
 | A table appears in a gap, and the config excludes columns | It had an excluded column, which was renamed in the gap. | `NewTablesTest.aTableFromAGapThatNeverHadAnExcludedColumnNeedsNoOperator` |
-| Under `copy.always_replicate = false`, both brokers of a chunk are gone for good | An earlier owner has sent the chunk's records, and Kafka has lost them too. Another read would give their `seq`s to other rows. | `LostChunkTest.aLostChunkThatNoOwnerHasSeenNeedsNoOperator` |
+| Under `copy.always_replicate = false`, both brokers of a chunk are gone for good | An earlier owner has sent the chunk's records, and Kafka has lost them too. Another read would give their `seq`s to other rows. | None since 0.9.0, in which [that setting has no effect](staging-on-quick-brokers.md). |
 | A merger dies in a write, Kafka elects a leader, and the partition expires | [The new leader has lost records](torn-commits.md#why-an-election-and-an-expiry-can-still-fail-a-table). | `RefilledHoleTest.deletedAbortedRecordsAreNoHoleAfterAnElectionThatNoOwnerHasSeen` |
 
 A kept partition that is detached while it is not live asks too. Writes after the detach may have replaced the rows that its root's topic lacks, so those exist nowhere.

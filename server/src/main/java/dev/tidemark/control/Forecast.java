@@ -39,7 +39,7 @@ public record Forecast(
   /** Links carry records for only this part of the time, as commits come between. */
   private static final double LINK_USE = 0.63;
 
-  /** A shard's staged chunks have one, and its tables about two. */
+  /** A shard's staged chunks keep about one partition busy, and its tables about two. */
   private static final int BUSY_PARTITIONS_PER_SHARD = 3;
 
   /** Of one partition, and so of one shard. Thousands of topics slow each round of replication. */

@@ -4,7 +4,6 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.KnownIssue;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
@@ -52,19 +51,6 @@ class LostChunkTest {
     copyAfresh("a");
 
     assertWhole("a");
-  }
-
-  /** As when the two brokers that hold an unreplicated chunk are gone, and all others are well. */
-  @Test
-  @KnownIssue("an earlier owner may have sent the lost chunk's records, so its seqs are spent")
-  void aLostChunkThatNoOwnerHasSeenNeedsNoOperator() {
-    beginRead();
-    table.offer(stage("a"), false);
-    shard.loseStaging();
-    shard.takeOver();
-    shard.settle();
-
-    assertThat(shard.lane().error()).isNull();
   }
 
   @Test
