@@ -14,6 +14,8 @@ import org.slf4j.LoggerFactory;
  * if the strain comes back with the copy. The rate then grows along a cubic curve, as in TCP:
  * slowly while it is near the rate that did harm, and ever faster once it has passed that unharmed.
  *
+ * <p>Short {@link Stalls} are too rare for a control period to judge, and have a longer comparison.
+ *
  * <p>Reads are only made to wait, never ended, as one may be hours into a scan. For one thread.
  */
 public final class Brake {
@@ -68,6 +70,7 @@ public final class Brake {
 
   private final String server;
   private final Strain strain;
+  private final Stalls stalls = new Stalls();
   private DoubleSummaryStatistics rates = new DoubleSummaryStatistics();
   private long roundMillis = NEVER;
   private long writersMillis = NEVER;
@@ -111,7 +114,10 @@ public final class Brake {
       controlRounds = 0;
       controlMillis = nowMillis;
     }
-    if (inControl || aside) {
+    if (!inControl && !aside) {
+      watchStalls(bytesPerSecond, nowMillis);
+    }
+    if (inControl || aside || stalls.stopsCopy()) {
       return CONTROL_RATE;
     }
     if (writers || roundsSinceCut < FORGET_CUT_ROUNDS) {
@@ -158,6 +164,18 @@ public final class Brake {
         && nowMillis - syncBeganMillis < LONGEST_CONTROL_ROUNDS * ROUND_MILLIS;
   }
 
+  /** At the least rate there is nothing to cut, and starting tables stalls writers anyway. */
+  private void watchStalls(long bytesPerSecond, long nowMillis) {
+    boolean suspect = bytesPerSecond > LEAST_RATE && !isStarting(nowMillis);
+    if (stalls.add(strain.stalled(), suspect)) {
+      cut(DEEP_CUT, nowMillis);
+    }
+  }
+
+  private boolean isStarting(long nowMillis) {
+    return nowMillis - startingMillis <= SETTLE_MILLIS;
+  }
+
   private void endRound(double rate, boolean aside, long nowMillis) {
     LOG.debug(
         "{}: read {} MiB/s of {}, control {}, {}",
@@ -172,7 +190,7 @@ public final class Brake {
       return;
     }
     strain.endRound(copying);
-    if (!inControl) {
+    if (!inControl && !stalls.stopsCopy()) {
       peakRate = Math.max(rate, PEAK_MEMORY * peakRate);
       grow(nowMillis);
     }
@@ -200,13 +218,13 @@ public final class Brake {
 
   /** A cap far above what is read has not been put to the test, so it goes no higher. */
   private void grow(long nowMillis) {
-    if (!strain.rising() && nowMillis - relievedMillis >= AT_ONCE_MILLIS) {
+    if (!strain.rising() && !stalls.comparing() && nowMillis - relievedMillis >= AT_ONCE_MILLIS) {
       double growth =
           isHarmless()
               ? FIRST_GROWTH
               : Math.min(FASTEST_GROWTH, Math.pow(++roundsSinceCut / GROWTH_ROUNDS, 2));
       double most = Math.max(FIRST_RATE, 2 * peakRate);
-      if (nowMillis - startingMillis <= SETTLE_MILLIS) {
+      if (isStarting(nowMillis)) {
         most = Math.min(most, Math.max(allowedRate, STARTING_RATE));
       }
       allowedRate = Math.min(allowedRate * (1 + growth), most);
@@ -234,16 +252,20 @@ public final class Brake {
     suspectRate = allowedRate;
     wasGross = gross;
     if (again) {
-      if (roundsSinceCut >= FORGET_CUT_ROUNDS) {
-        LOG.info("copying from {} slows down, as it strains that server", server);
-      }
-      allow(
-          isHarmless() && besideWriters(nowMillis) ? FIRST_CUT : quickReturns > 1 ? DEEP_CUT : CUT);
-      roundsSinceCut = 0;
-      heldRate = allowedRate;
-      // If each cut began the hold anew, needless ones would add up and never be undone.
-      holdMillis = nowMillis - holdMillis < HOLD_MILLIS ? holdMillis : nowMillis;
+      boolean first = isHarmless() && besideWriters(nowMillis);
+      cut(first ? FIRST_CUT : quickReturns > 1 ? DEEP_CUT : CUT, nowMillis);
     }
+  }
+
+  private void cut(double share, long nowMillis) {
+    if (roundsSinceCut >= FORGET_CUT_ROUNDS) {
+      LOG.info("copying from {} slows down, as it strains that server", server);
+    }
+    allow(share);
+    roundsSinceCut = 0;
+    heldRate = allowedRate;
+    // If each cut began the hold anew, needless ones would add up and never be undone.
+    holdMillis = nowMillis - holdMillis < HOLD_MILLIS ? holdMillis : nowMillis;
   }
 
   /** Sets the cap to a share of what was being read, which may have been less than the cap. */

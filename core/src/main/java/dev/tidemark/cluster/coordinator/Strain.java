@@ -22,6 +22,7 @@ public final class Strain {
   private static final long WORKING_SLACK = 8;
   private static final int WORKING_SAMPLES = 3;
 
+  private static final int AVERAGED_SAMPLES = 40;
   private static final int QUIET_COMMITS = 200;
 
   /** In mean writes. One bad moment among so few commits must not free the copy altogether. */
@@ -37,6 +38,8 @@ public final class Strain {
   private Writing writing = Writing.NONE;
   private int quietRounds;
   private boolean behind;
+  private double meanWriters;
+  private boolean stalled;
 
   public Strain(int slowdownPercent) {
     this(slowdownPercent, COMMIT_SLACK_MICROS);
@@ -56,6 +59,19 @@ public final class Strain {
 
   void addWriting(Writing sample) {
     writing = margin > 0 ? writing.plus(sample) : Writing.NONE;
+    stalled = false;
+    if (margin > 0 && sample.seconds() > 0) {
+      // Writers pile up in a stall. Chance moves their number by about its square root.
+      double writers = sample.writerSeconds() / sample.seconds();
+      double most = 2 * meanWriters + 3 * Math.sqrt(meanWriters) + 1;
+      stalled = writers > most;
+      meanWriters += (Math.min(writers, most) - meanWriters) / AVERAGED_SAMPLES;
+    }
+  }
+
+  /** Whether the latest sample has met far more writers than those just before it. */
+  boolean stalled() {
+    return stalled;
   }
 
   void addCommit(long micros) {

@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Protection.Writing;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -175,8 +174,7 @@ class BrakeTest {
     assertThat(share(copy(600), rate -> rate > 12)).isLessThan(0.01);
   }
 
-  @RepeatedTest(1)
-  @KnownIssue("a copy raises the writers' p99 past max_slowdown_percent")
+  @RepeatedTest(SEEDS)
   void aCopyThatCausesOnlyShortStallsKeepsTheWritersP99WithinTheMargin() {
     DoubleSummaryStatistics stalled = new DoubleSummaryStatistics();
     writeMillis =
@@ -188,6 +186,36 @@ class BrakeTest {
     rest(30);
     copy(600);
     assertThat(stalled.getAverage()).isLessThan(0.01);
+  }
+
+  @RepeatedTest(SEEDS)
+  void stallsAtRandomAboveSomeRateLeaveTheWritersTheirP99AndTheCopyMuchOfThatRate() {
+    DoubleSummaryStatistics stalled = new DoubleSummaryStatistics();
+    writeMillis =
+        rate -> {
+          boolean stalls = random.nextDouble() < (rate > 200 ? 0.04 : 0.001);
+          stalled.accept(stalls ? 1 : 0);
+          return stalls ? 20 : 2;
+        };
+    assertThat(mean(copy(3600))).isGreaterThan(100);
+    assertThat(stalled.getAverage()).isLessThan(0.01);
+  }
+
+  /** As on a virtual machine whose host takes its cores away, more in some minutes than others. */
+  @RepeatedTest(SEEDS)
+  void stallsThatTheCopyDoesNotCauseCostItLittle() {
+    double[] shareInEachMinute = random.doubles(240).map(draw -> 0.1 * draw * draw).toArray();
+    writeMillis = _ -> random.nextDouble() < shareInEachMinute[(int) (nowMillis / 60_000)] ? 12 : 2;
+    assertThat(mean(copy(4 * 3600))).isGreaterThan(0.8 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aPeriodicJobThatStallsTheWritersIsNotTakenForTheCopy() {
+    for (int periodMillis = 1000; periodMillis <= 5000; periodMillis += 500) {
+      int period = periodMillis;
+      writeMillis = _ -> nowMillis % period == 0 ? 12 : 2;
+      assertThat(mean(copy(600))).isGreaterThan(0.85 * FULL);
+    }
   }
 
   @RepeatedTest(SEEDS)
