@@ -5,20 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,7 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Passes a verdict on every change in some events topics, once each, with Kafka's stock consumer. A
  * change is held for review if it moves a row's {@code amount} by 1,000 or more, if it may be half
- * of such a move, or if the amount cannot be read.
+ * of such a move, or if the amount cannot be read, as for a truncate.
  */
 public final class FraudConsumer {
   private static final BigDecimal LIMIT = BigDecimal.valueOf(1_000);
@@ -43,73 +38,47 @@ public final class FraudConsumer {
 
   private FraudConsumer() {}
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments)
+      throws IOException, InterruptedException, ExecutionException {
     if (arguments.length < 3) {
       System.err.println("usage: FraudConsumer BOOTSTRAP DIRECTORY EVENTS_TOPIC...");
       System.exit(2);
     }
     List<String> topics = List.of(arguments).subList(2, arguments.length);
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers",
-            arguments[0],
-            "isolation.level",
-            "read_committed",
-            "auto.offset.reset",
-            "earliest",
-            "allow.auto.create.topics",
-            false);
-    var text = new StringDeserializer();
-    try (VerdictLog log = new VerdictLog(Path.of(arguments[1]));
-        var consumer = new KafkaConsumer<>(settings, text, text)) {
-      Map<String, Long> places = log.recover();
-      while (true) {
-        assign(consumer, topics, places);
-        List<String> lines = new ArrayList<>();
-        consumer.poll(Duration.ofSeconds(1)).forEach(record -> lines.addAll(judge(record, places)));
-        if (!lines.isEmpty()) {
-          log.append(lines, places);
+    try (VerdictLog log = new VerdictLog(Path.of(arguments[1]))) {
+      Places places = new Places(log.recover());
+      try (EventsReader reader = new EventsReader(arguments[0], topics, places)) {
+        while (true) {
+          Map<String, Long> before = Map.copyOf(places.saved());
+          List<String> lines = judge(reader.poll(), places);
+          if (!places.saved().equals(before) || !lines.isEmpty()) {
+            log.append(lines, places.saved());
+          }
         }
       }
     }
   }
 
-  /** A topic that tables share gets more partitions when the pipeline gets more shards. */
-  private static void assign(
-      Consumer<String, String> consumer, List<String> topics, Map<String, Long> places) {
-    for (String topic : topics) {
-      if (consumer.partitionsFor(topic).isEmpty()) {
-        throw new IllegalArgumentException("there is no topic " + topic + "; see tidemark status");
-      }
-    }
-    Set<TopicPartition> all =
-        topics.stream()
-            .flatMap(topic -> consumer.partitionsFor(topic).stream())
-            .map(info -> new TopicPartition(info.topic(), info.partition()))
-            .collect(Collectors.toSet());
-    if (!all.equals(consumer.assignment())) {
-      consumer.assign(all);
-      all.forEach(one -> consumer.seek(one, places.getOrDefault("offset of " + one, 0L)));
-    }
+  static List<String> judge(EventsReader.Fetch fetch, Places places) {
+    List<String> lines = new ArrayList<>();
+    // Nothing tells whose events those were, or at which positions.
+    fetch.incomplete().forEach(partition -> lines.add("unseen 0 0 PARTITION " + partition));
+    fetch.records().forEach(record -> lines.addAll(judge(record, places)));
+    return lines;
   }
 
-  /** {@code places} has each partition's next offset and each table's last seq, and is updated. */
-  static List<String> judge(ConsumerRecord<String, String> record, Map<String, Long> places) {
+  static List<String> judge(ConsumerRecord<String, String> record, Places places) {
     JsonNode event = JsonMapper.shared().readTree(String.valueOf(record.value()));
     if (!event.has("seq") || header(record, "events").isEmpty()) {
       throw new IllegalArgumentException(record.topic() + " is no events topic in the json format");
     }
     var partition = new TopicPartition(record.topic(), record.partition());
-    places.put("offset of " + partition, record.offset() + 1);
-
     String table = header(record, "table");
-    String run = "seq of " + header(record, "placement") + " " + table;
     long seq = event.required("seq").asLong();
-    long last = places.getOrDefault(run, seq - 1);
+    long last = places.pass(partition, header(record, "placement") + " " + table, seq);
     if (seq <= last) {
       return List.of();
     }
-    places.put(run, seq);
     long pos = event.required("pos").asLong();
     if (event.path("op").asString().equals("gap")) {
       return List.of(unseen(event.required("from").asLong(), event.required("to").asLong(), table));
@@ -126,7 +95,10 @@ public final class FraudConsumer {
     BigDecimal after = amount(event.path("after"));
     BigDecimal limit = op.equals("update") ? LIMIT : HALF;
     boolean held =
-        before == null || after == null || after.subtract(before).abs().compareTo(limit) >= 0;
+        op.equals("truncate")
+            || before == null
+            || after == null
+            || after.subtract(before).abs().compareTo(limit) >= 0;
     return "%s %d %d %s %s"
         .formatted(
             held ? "review" : "pass",

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 class VerdictTest {
-  private final Map<String, Long> places = new HashMap<>();
+  private final Places places = new Places(new HashMap<>());
 
   @ParameterizedTest
   @CsvSource(
@@ -68,6 +67,11 @@ class VerdictTest {
   void anEventThatComesAgainGetsNoSecondVerdict() {
     assertThat(judge(event(1, "insert"))).hasSize(1);
     assertThat(judge(event(1, "insert"))).isEmpty();
+  }
+
+  @Test
+  void aTruncateIsHeld() {
+    assertThat(judge(event(1, "truncate"))).containsExactly("review 9 7 TRUNCATE public.t");
   }
 
   private static ObjectNode event(long seq, String op) {
