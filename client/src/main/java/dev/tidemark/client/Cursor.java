@@ -185,9 +185,11 @@ final class Cursor {
   /** Takes at least one change that is new, and none after that with a seq above {@code toSeq}. */
   void take(LaneRecord laneRecord, long toSeq, List<Change> changes) {
     boolean doubtful = doubtOffset > 0 && laneRecord.offset() >= doubtOffset;
-    if (!wantsEveryRecord
-        && laneRecord.seq() > seq + 1
-        && laneRecord.seq() <= laneReport.firstSeq()) {
+    boolean startsOver =
+        rows == Rows.FORGONE
+            ? seq + 1 < laneReport.firstSeq()
+            : laneRecord.seq() > seq + 1 && laneRecord.seq() <= laneReport.firstSeq();
+    if (!wantsEveryRecord && startsOver) {
       startOver(laneRecord.pos(), changes);
     } else if (laneRecord.seq() > seq + 1 && mayGoWithout()) {
       goWithout(laneRecord.pos(), changes);
@@ -217,6 +219,9 @@ final class Cursor {
       Change change = row.change();
       if (change.seq() > seq + 1) {
         jump(change, doubtful);
+      }
+      if (change.op() != Change.Op.TRUNCATE) {
+        requireRows();
       }
       if (history != null) {
         history.add(this, row, laneRecord.place(), changes);
@@ -279,6 +284,9 @@ final class Cursor {
     }
     if (seq < dueSeq) {
       throw missing(false, dueSeq);
+    }
+    if (laneReport.state() == TablePosition.State.LIVE) {
+      requireRows();
     }
     long dueEarlySeq = reportIsDue ? laneReport.earlySeq() : laneReport.settledEarlySeq();
     if (wantsEvents && earlySeq < dueEarlySeq) {
@@ -346,6 +354,13 @@ final class Cursor {
         .or(() -> schemas.find(id, lastSeq + 1, -1))
         .ifPresent(schema -> changes.add(Change.truncate(schema, id.lane(), lastSeq, pos)));
     seq = lastSeq;
+  }
+
+  /** A table that is included again can go on from the rows that it had, with no truncate. */
+  private void requireRows() {
+    if (rows == Rows.FORGONE && seq >= laneReport.firstSeq()) {
+      throw missing(false, laneReport.firstSeq(), seq);
+    }
   }
 
   private boolean mayGoWithout() {
@@ -421,13 +436,17 @@ final class Cursor {
   }
 
   private MissingRecordsException missing(boolean early, long lastSeq) {
+    return missing(early, delivered(early) + 1, lastSeq);
+  }
+
+  private MissingRecordsException missing(boolean early, long firstSeq, long lastSeq) {
     String table = laneReport.id().table();
     return new MissingRecordsException(
         table,
         "Kafka no longer holds the %s %d to %d of %s%s. %s"
             .formatted(
                 early ? "early records" : "records",
-                delivered(early) + 1,
+                firstSeq,
                 lastSeq,
                 table,
                 laneReport.shards().size() > 1 ? ", lane " + laneReport.id().lane() : "",

@@ -40,6 +40,7 @@ final class Feeds {
   private final Set<TopicPartition> cutShort = new HashSet<>();
 
   private final Set<LaneId> left = new LinkedHashSet<>();
+  private @Nullable ForgottenLanes forgotten;
   private final @Nullable History history;
   private SourcePosition deliveredTo;
   private long spareBytes;
@@ -115,8 +116,10 @@ final class Feeds {
     if (!selection.wantsEveryRecord()) {
       leaveFormerPlacements(target);
     }
-    if (!selection.wantsEvents()) {
-      target.laneReports().forEach(this::leaveLostLanes);
+    // Every restore of Kafka is followed by a new epoch.
+    if (!selection.wantsEvents() && target.place().epoch() > 1) {
+      forgotten = new ForgottenLanes(target, selection, lanes());
+      forgotten.lanes().forEach(this::leave);
     }
     for (LaneReport laneReport : target.laneReports()) {
       cursors.computeIfAbsent(laneReport.id(), unused -> newCursor(laneReport)).laneReport =
@@ -228,20 +231,6 @@ final class Feeds {
         });
   }
 
-  /** A table that a restored Kafka has forgotten may begin again with fewer lanes. */
-  private void leaveLostLanes(LaneReport report) {
-    LaneId id = report.id();
-    for (int index = report.shards().size(); id.lane() == 0; index++) {
-      LaneId lost = new LaneId(id.table(), id.placement(), index);
-      if (!(cursors.containsKey(lost) || savedLanes.containsKey(lost))
-          || firstLanesSchema(lost).isEmpty()) {
-        return;
-      }
-      leave(lost);
-      left.add(lost);
-    }
-  }
-
   private Optional<Schema> firstLanesSchema(LaneId lane) {
     return schemas.find(
         new LaneId(lane.table(), lane.placement(), 0), Long.MAX_VALUE - 1, Long.MAX_VALUE);
@@ -262,13 +251,33 @@ final class Feeds {
       schemas
           .find(lane, seq, Long.MAX_VALUE)
           .or(() -> firstLanesSchema(lane))
-          .map(schema ->
-              history == null
-                  ? Change.truncate(schema, lane.lane(), seq, deliveredTo.pos())
-                  : history.takeBackLostLane(schema, lane.lane(), seq, deliveredTo.pos()))
+          .map(schema -> Change.truncate(schema, lane.lane(), seq, deliveredTo.pos()))
           .ifPresent(changes::add);
     }
     left.clear();
+    if (forgotten != null) {
+      emptyForgottenLanes(forgotten, changes);
+      forgotten = null;
+    }
+  }
+
+  private void emptyForgottenLanes(ForgottenLanes lanes, List<Change> changes) {
+    for (LaneId lane : lanes.lanes()) {
+      Cursor.Saved saved = savedLanes.get(lane);
+      if (saved == null || lanes.isSuperseded(lane, saved.seq())) {
+        savedLanes.remove(lane);
+        continue;
+      }
+      lanes
+          .truncate(lane, saved.seq(), deliveredTo.pos(), schemas)
+          .ifPresent(truncate -> {
+            savedLanes.remove(lane);
+            changes.add(truncate);
+            if (history != null) {
+              history.forgot(truncate.schema());
+            }
+          });
+    }
   }
 
   /**

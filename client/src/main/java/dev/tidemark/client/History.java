@@ -124,10 +124,10 @@ final class History {
     }
   }
 
-  /** Stands in for the records of a lane that its table no longer has, after a restore. */
-  Change takeBackLostLane(Schema schema, int lane, long seq, long pos) {
+  /** The consumer now holds the rows of one of this table's {@link ForgottenLanes}. */
+  void forgot(Schema schema) {
     released.remove(schema.identity());
-    return Change.truncate(schema, lane, seq, pos, Change.Origin.RECOPY);
+    placements.remove(schema.table());
   }
 
   private void noteWhole(LaneId id, Schema schema, SourcePosition place, List<Change> changes) {

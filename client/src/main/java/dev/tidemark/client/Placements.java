@@ -22,7 +22,11 @@ final class Placements {
     if (selection.wantsEvents()) {
       return all;
     }
-    Map<String, Integer> first = selection.wantsHistory() ? lowest : latest(all);
+    Map<String, Integer> first = latest(all);
+    if (selection.wantsHistory()) {
+      // A restored Kafka may have forgotten the placement of the bookmark.
+      first.replaceAll((table, latest) -> Math.min(latest, lowest.getOrDefault(table, 0)));
+    }
     return all.stream().filter(lane -> !lane.id().isBefore(first)).toList();
   }
 

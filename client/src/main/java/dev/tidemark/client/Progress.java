@@ -238,9 +238,9 @@ final class Progress {
     long pos = last.pos;
     long micros = last.commitMicros;
     Set<String> unsure = Set.of();
+    List<RollCall> calls = counted.stream().map(shard -> shard.rollCall).toList();
+    RollCall call = RollCall.of(calls);
     if (needsRollCall(laneReports)) {
-      List<RollCall> calls = counted.stream().map(shard -> shard.rollCall).toList();
-      RollCall call = Collections.min(calls, Comparator.comparingLong(RollCall::pos));
       Shard latest =
           Collections.max(counted, Comparator.comparingLong(shard -> shard.epochSeenPos));
       boolean isOld = call.pos() < latest.epochSeenPos;
@@ -256,6 +256,7 @@ final class Progress {
             needed,
             laneReports,
             unsure,
+            call,
             gapPos));
   }
 

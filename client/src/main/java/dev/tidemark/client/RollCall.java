@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -16,6 +18,20 @@ record RollCall(long pos, long commitMicros, List<String> absent) {
     }
     Json call = report.object("roll_call");
     return new RollCall(call.number("pos"), call.number("ts"), call.list("absent", String.class));
+  }
+
+  /** What the latest roll calls of all shards say together. */
+  static RollCall of(List<RollCall> calls) {
+    RollCall earliest = Collections.min(calls, Comparator.comparingLong(RollCall::pos));
+    return new RollCall(
+        earliest.pos,
+        earliest.commitMicros,
+        calls.stream().flatMap(call -> call.absent.stream()).distinct().toList());
+  }
+
+  /** Whether the source had no such table, given that it has no lane. */
+  boolean rulesOut(String table) {
+    return pos > 0 && !mayLackNames() && !absent.contains(table);
   }
 
   boolean mayLackNames() {

@@ -171,6 +171,10 @@ final class Round {
     return head != null && due.remove(new Head(feed, head));
   }
 
+  Target target() {
+    return target;
+  }
+
   boolean isOver() {
     return over;
   }

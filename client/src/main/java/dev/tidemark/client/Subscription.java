@@ -294,9 +294,15 @@ public final class Subscription implements AutoCloseable {
       awaited = ends.get();
       doubted.forEach(
           shard -> tallies.get(shard).confirm(claims.getOrDefault(shard, SchemaTally.Claim.NONE)));
-      round = null;
-      announced = false;
+      abandonRound();
     }
+    claims.clear();
+  }
+
+  /** For one that has delivered nothing, as it has waited for the schemas topic. */
+  private void abandonRound() {
+    round = null;
+    announced = false;
     claims.clear();
   }
 
@@ -379,8 +385,15 @@ public final class Subscription implements AutoCloseable {
     private void describe(byte[] value) {
       Json record = Json.versioned(value, "a schema");
       if (record.has("last_report")) {
-        progress.ended(record.object("last_report"));
-        schemas.ended(record.object("last_report").objects("lanes").get(0));
+        Json report = record.object("last_report");
+        progress.ended(report);
+        schemas.ended(report.objects("lanes").get(0));
+        if (round != null
+            && !claims.isEmpty()
+            && selection.includes(LaneId.of(report.objects("lanes").get(0)).table())
+            && round.target().overlooks(report)) {
+          abandonRound();
+        }
         return;
       }
       roots.described(record);

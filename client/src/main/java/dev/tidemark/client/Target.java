@@ -17,4 +17,18 @@ record Target(
     Set<Integer> shards,
     List<LaneReport> laneReports,
     Set<String> unsure,
-    OptionalLong gapPos) {}
+    RollCall rollCall,
+    OptionalLong gapPos) {
+  /** Whether this last report lies at or below the place, and tells more than the reports do. */
+  boolean overlooks(Json lastReport) {
+    Json lane = lastReport.objects("lanes").get(0);
+    LaneReport last = LaneReport.of(LaneId.of(lane), lane, lastReport.number("pos"), false, null);
+    SourcePosition end = new SourcePosition((int) lastReport.number("epoch"), last.sincePos());
+    return end.compareTo(place) <= 0
+        && laneReports.stream()
+            .noneMatch(known ->
+                known.id().equals(last.id())
+                    && known.seq() >= last.seq()
+                    && known.earlySeq() >= last.earlySeq());
+  }
+}

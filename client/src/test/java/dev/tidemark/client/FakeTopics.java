@@ -93,6 +93,11 @@ final class FakeTopics {
     starts.remove(partition);
   }
 
+  /** As if Kafka were restored to when the partition ended here. */
+  void cutBack(TopicPartition partition, int end) {
+    log(partition).subList(end, (int) end(partition)).clear();
+  }
+
   Topics connect() {
     return new Connection();
   }

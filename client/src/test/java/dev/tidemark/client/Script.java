@@ -15,7 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 final class Script {
   static final TopicPartition EARLY = new TopicPartition("p.early", 0);
 
-  final FakeTopics topics = new FakeTopics(1, new Random(1));
+  final FakeTopics topics = new FakeTopics(1, new Random(Long.getLong("seed", 1)));
   final List<Change> changes = new ArrayList<>();
   final List<Cut> cuts = new ArrayList<>();
   Subscription subscription;
@@ -235,7 +235,7 @@ final class Script {
     }
 
     void loseReports() {
-      tables.remove(lanes > 1 ? name + "/" + lane : name);
+      tables.values().remove(this);
     }
 
     private String inserted(long id, long value) {

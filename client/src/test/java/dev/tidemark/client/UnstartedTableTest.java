@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,19 @@ class UnstartedTableTest {
     comeAndGo(table);
 
     assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
+  }
+
+  @Test
+  void aCutListsATableWhoseLastReportIsFetchedAfterTheShardsReports() {
+    TopicPartition schemas = new TopicPartition("p.schemas", 0);
+    script.topics.stalled.add(schemas);
+    keptTable();
+    script.report();
+    script.drain();
+    script.topics.stalled.remove(schemas);
+
+    assertNothingIsMissing();
+    assertThat(script.values()).containsExactly(1L, 2L);
   }
 
   private Table keptTable() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -186,8 +187,29 @@ final class Applier {
     }
     List<Member> members = new ArrayList<>();
     tables.forEach(
-        (name, table) -> members.add(new Member(table, cut.tables().get(name), roots.get(name))));
+        (name, table) -> members.add(new Member(table, positionOf(table, cut), roots.get(name))));
     return members;
+  }
+
+  /** No cut lists a table that a restored Kafka has forgotten, but its rows are taken back. */
+  private @Nullable TablePosition positionOf(MirrorTable table, Cut cut) {
+    TablePosition listed = cut.tables().get(table.name);
+    Storage storage = table.holdings.storage();
+    boolean isForgotten =
+        listed == null
+            && options.tables().isEmpty()
+            && storage != null
+            && storage.layout().isOfATable()
+            && table.holdings.lanes().stream().allMatch(rows -> rows.end() != null);
+    return isForgotten
+        ? new TablePosition(
+            cut.pos(),
+            false,
+            TablePosition.State.RETIRED,
+            Optional.empty(),
+            OptionalLong.empty(),
+            Optional.empty())
+        : listed;
   }
 
   private Optional<Name> selected(Optional<Root> root) {

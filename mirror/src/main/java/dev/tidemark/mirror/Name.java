@@ -1,22 +1,15 @@
 package dev.tidemark.mirror;
 
 import dev.tidemark.client.Root;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** A table's name, with no quoting. */
 record Name(String schema, String table) {
-  private static final Pattern PRINTED =
-      Pattern.compile("(?:\"((?:[^\"]|\"\")*)\"|([^.]*))\\.(.*)", Pattern.DOTALL);
-
   /** Reads what {@link #toString} gives. */
   static Name parse(String printed) {
-    Matcher parts = PRINTED.matcher(printed);
-    if (!parts.matches()) {
-      throw new MirrorException(printed + " is no name of the form schema.table");
-    }
-    String quoted = parts.group(1);
-    return new Name(quoted == null ? parts.group(2) : quoted.replace("\"\"", "\""), parts.group(3));
+    return of(
+        Root.parse(printed)
+            .orElseThrow(
+                () -> new MirrorException(printed + " is no name of the form schema.table")));
   }
 
   static Name of(Root root) {

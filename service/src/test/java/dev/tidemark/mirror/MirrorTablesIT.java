@@ -530,6 +530,23 @@ class MirrorTablesIT {
   }
 
   @Test
+  void aPartitionThatARestoredKafkaHasForgottenLeavesItsRoot() {
+    Schema known = schema("known", 1, NO_KEY, "1 n integer");
+    Schema forgotten = schema("forgotten", 1, NO_KEY, "1 n integer");
+    mirror.row(known, 0, 1, 1L);
+    mirror.row(forgotten, 0, 1, 2L);
+    mirror.stands(known, LIVE, "t");
+    mirror.stands(forgotten, LIVE, "t");
+    mirror.cut();
+
+    mirror.truncate(schema("forgotten", 1, NO_KEY), 0, INCOMPLETE);
+    mirror.leaveOut(forgotten);
+    mirror.cut();
+
+    assertThat(mirror.rows("TABLE t")).containsExactly("(1)");
+  }
+
+  @Test
   void aPartitionDoesNotJoinItsRootWhileAQueryHasThat() throws SQLException {
     mirror.stands(schema("one", 1, NO_KEY, "1 n integer"), LIVE, "t");
     mirror.cut();
