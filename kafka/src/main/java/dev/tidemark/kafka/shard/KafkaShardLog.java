@@ -85,6 +85,7 @@ public final class KafkaShardLog implements ShardLog {
   private final KafkaOutput output;
   private final SchemasWatch schemasWatch;
   private final JournalReader journal;
+  private final KafkaStaging store;
   private final Prefetcher staging;
   private final WindowStore windowStore;
   private CheckpointScan recovered = new CheckpointScan(0);
@@ -158,6 +159,7 @@ public final class KafkaShardLog implements ShardLog {
             pendingBatches, partition(Topic.EARLY), partition(Topic.SCHEMAS), delivery::discard);
     schemasWatch = new SchemasWatch(topics, partition(Topic.SCHEMAS));
     windowStore = new KafkaWindowStore(shard, clients, topics);
+    this.store = store;
     staging =
         new Prefetcher(
             staged -> store.load(shard, staged),
@@ -347,6 +349,7 @@ public final class KafkaShardLog implements ShardLog {
     schemasWatch.step();
     requireRecordsAheadToCome();
     staging.dropUnused();
+    store.keepChunksFor(shard);
     return journal.poll(waitMillis);
   }
 

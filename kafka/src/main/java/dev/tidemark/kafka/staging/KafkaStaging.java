@@ -72,6 +72,11 @@ public final class KafkaStaging implements StagingWriter {
         .toList();
   }
 
+  /** Call often while this node merges the shard, so that even a copy's first chunks are kept. */
+  public void keepChunksFor(int shard) {
+    recent.wantedBy(shard);
+  }
+
   /** As {@link StagingReader#fetch}. In a topic made anew the hash tells another chunk apart. */
   public Optional<List<Segment>> load(int shard, Staged staged) {
     if (staged.equals(Staged.NOTHING)) {

@@ -17,7 +17,9 @@ import java.util.function.LongSupplier;
  * threads.
  */
 final class RecentChunks {
-  /** A chunk reaches its merger well within this, and a shard that copies asks far more often. */
+  /**
+   * A chunk reaches its merger well within this, and a shard says far more often that it is here.
+   */
   private static final long RECENT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private record Key(int shard, Staged staged) {}
@@ -35,7 +37,12 @@ final class RecentChunks {
     this.nanoClock = nanoClock;
   }
 
-  /** A shard counts as merged here if it has lately asked for a chunk. The oldest are kept. */
+  /** The shard counts as merged here for a while, as it does once it has asked for a chunk. */
+  synchronized void wantedBy(int shard) {
+    askedNanos.put(shard, expire());
+  }
+
+  /** If not all fit, the oldest are kept. */
   synchronized void offer(int shard, Staged staged, List<Segment> rows) {
     long now = expire();
     long size = rows.stream().mapToLong(segment -> segment.rows().length()).sum();
@@ -50,7 +57,7 @@ final class RecentChunks {
   }
 
   synchronized Optional<List<Segment>> take(int shard, Staged staged) {
-    askedNanos.put(shard, expire());
+    wantedBy(shard);
     Optional<Held> found = Optional.ofNullable(held.remove(new Key(shard, staged)));
     bytes -= found.map(Held::bytes).orElse(0L);
     return found.map(Held::rows);

@@ -31,6 +31,14 @@ class RecentChunksTest {
   }
 
   @Test
+  void keepsTheFirstChunkOfAShardThatIsMergedHere() {
+    recent.wantedBy(0);
+    recent.offer(0, chunk(1), ROWS);
+
+    assertThat(recent.take(0, chunk(1))).contains(ROWS);
+  }
+
+  @Test
   void chunksThatNoMergerWantedMakeRoom() {
     recent.take(0, chunk(0));
     IntStream.of(1, 2).forEach(offset -> recent.offer(0, chunk(offset), ROWS));
