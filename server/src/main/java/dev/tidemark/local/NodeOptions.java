@@ -14,6 +14,16 @@ import java.util.Map;
 record NodeOptions(int nodes, int heapMegabytes) {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+  static final List<String> ROW_PACKAGES =
+      List.of(
+          "com.dynatrace.hash4j",
+          "dev.tidemark.bytes",
+          "dev.tidemark.copy.staging",
+          "dev.tidemark.kafka.protocol.batch",
+          "dev.tidemark.model.row",
+          "dev.tidemark.output",
+          "dev.tidemark.source.postgres.read");
+
   boolean crowded() {
     return nodes > Math.max(16, CORES);
   }
@@ -45,14 +55,10 @@ record NodeOptions(int nodes, int heapMegabytes) {
                 "-XX:-AOTClassLinking")
             : List.of(
                 "-XX:+UseParallelGC",
-                // As in the launcher: only the hottest code repays the optimizing compiler.
-                "-XX:Tier4InvocationThreshold=60000",
-                "-XX:Tier4MinInvocationThreshold=6000",
-                "-XX:Tier4CompileThreshold=150000",
-                "-XX:Tier4BackEdgeThreshold=400000",
-                "-XX:MaxInlineLevel=9",
-                "-XX:InlineSmallCode=1000",
                 "-XX:ParallelGCThreads=" + Math.clamp(CORES / nodes, Math.min(2, CORES), 8)));
+    if (!crowded()) {
+      options.addAll(compilerOptions());
+    }
     // A heap that starts small has a small young generation, whose many collections copy every
     // chunk in flight. But a JVM will not start above its limit, and the user's may be lower.
     if (!crowded()
@@ -60,6 +66,27 @@ record NodeOptions(int nodes, int heapMegabytes) {
       options.add("-Xms" + megabytes + "m");
     }
     options.addAll(own);
+    return options;
+  }
+
+  /**
+   * As in the launcher. Most of a node's code does not repay the optimizing compiler. The code for
+   * rows cannot wait for it: until then it keeps counters, for which all of a copy's threads fight.
+   */
+  private static List<String> compilerOptions() {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:Tier4InvocationThreshold=60000",
+                "-XX:Tier4MinInvocationThreshold=6000",
+                "-XX:Tier4CompileThreshold=150000",
+                "-XX:Tier4BackEdgeThreshold=400000",
+                "-XX:MaxInlineLevel=9",
+                "-XX:InlineSmallCode=1000",
+                "-XX:CompileCommand=quiet"));
+    for (String name : ROW_PACKAGES) {
+      options.add("-XX:CompileCommand=CompileThresholdScaling," + name + ".*::*,0.03");
+    }
     return options;
   }
 
