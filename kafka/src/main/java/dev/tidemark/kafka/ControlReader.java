@@ -3,8 +3,6 @@ package dev.tidemark.kafka;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.kafka.protocol.connection.Clients;
-import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +15,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +23,11 @@ import org.slf4j.LoggerFactory;
 final class ControlReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlReader.class);
 
-  private final Map<String, Object> settings;
   private final Set<TopicPartition> followed = new HashSet<>();
-  private volatile KafkaConsumer<byte[], byte[]> consumer;
+  private final KafkaConsumer<byte[], byte[]> consumer;
 
   ControlReader(Pipeline pipeline) {
-    settings = connectionSettings(pipeline);
+    Map<String, Object> settings = connectionSettings(pipeline);
     settings.put("enable.auto.commit", false);
     settings.put("allow.auto.create.topics", false);
     settings.put("auto.offset.reset", "latest");
@@ -41,7 +37,7 @@ final class ControlReader implements AutoCloseable {
     // After a break, old cluster states must arrive together with the ones that overrule them.
     settings.put("max.poll.records", 100_000);
     settings.remove("group.id");
-    consumer = Clients.stockConsumer(settings);
+    consumer = pipeline.clients().consumer(settings);
   }
 
   /** Control clients give up on a broker, and find it again, much sooner than by default. */
@@ -59,27 +55,6 @@ final class ControlReader implements AutoCloseable {
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
     return settings;
-  }
-
-  /**
-   * If it reads from a broker that Kafka has given up, goes on with a new client. Does not wait.
-   */
-  void keepTo(LivingBrokers living) {
-    if (!living.leaveOut(consumer, followed)) {
-      return;
-    }
-    LOG.info("a broker of the control topics is gone; connecting to the others");
-    KafkaConsumer<byte[], byte[]> next = Clients.stockConsumer(living.asBootstrap(settings));
-    next.assign(followed);
-    for (TopicPartition partition : followed) {
-      try {
-        next.seek(partition, consumer.position(partition, Duration.ZERO));
-      } catch (TimeoutException | WakeupException e) {
-        // It starts at the end, as any control message may be lost.
-      }
-    }
-    close();
-    consumer = next;
   }
 
   /** Starts at the partition's end, or stops. Does not wait. */

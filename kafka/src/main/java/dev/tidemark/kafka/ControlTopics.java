@@ -9,7 +9,6 @@ import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.cluster.Membership;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
-import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -77,9 +75,8 @@ public final class ControlTopics implements AutoCloseable {
   /** When the topics may next be looked for. The maximum while that is being done. */
   private final AtomicLong lookAtNanos = new AtomicLong(System.nanoTime());
 
-  private final AtomicReference<@Nullable LivingBrokers> unheededBrokers = new AtomicReference<>();
-  private final Thread brokerWatch =
-      Thread.ofPlatform().name("control-brokers").daemon().unstarted(this::leaveLostBrokers);
+  private final Thread quotaWatch =
+      Thread.ofPlatform().name("control-writer").daemon().unstarted(this::replaceSilencedWriters);
 
   /** How many records drew a quota's delay unawares, and have not been followed by word of it. */
   private final AtomicInteger untoldDelays = new AtomicInteger();
@@ -112,7 +109,7 @@ public final class ControlTopics implements AutoCloseable {
     beats = new TopicPartition(create(BEATS, 1), 0);
     mail = new TopicPartition(create(MAIL, MAIL_PARTITIONS), mailPartition(node));
     topics = List.of(lead.topic(), beats.topic(), mail.topic());
-    writer = new ControlWriter(ControlReader.connectionSettings(pipeline), topics);
+    writer = new ControlWriter(pipeline, topics);
     reader = new ControlReader(pipeline);
   }
 
@@ -124,8 +121,8 @@ public final class ControlTopics implements AutoCloseable {
 
   /** Finds the brokers, and hears the latest cluster states. It must succeed before all else. */
   public void join(Listener listener) {
-    if (!brokerWatch.isAlive()) {
-      brokerWatch.start();
+    if (!quotaWatch.isAlive()) {
+      quotaWatch.start();
     }
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     try {
@@ -197,33 +194,27 @@ public final class ControlTopics implements AutoCloseable {
     var word = stamped(beats.topic(), 0, null, null);
     word.headers().add(THROTTLED, null);
     for (int told = untoldDelays.get(); told > 0 && !closed; told = untoldDelays.addAndGet(-told)) {
-      try (ControlWriter other =
-          new ControlWriter(ControlReader.connectionSettings(pipeline), List.of(beats.topic()))) {
+      try (ControlWriter other = new ControlWriter(pipeline, List.of(beats.topic()))) {
         if (other.becomesReady(THROTTLE_MEMORY)) {
           other.send(word, (_, _) -> {});
           other.flush();
         }
-      } catch (KafkaException | InterruptedException e) {
+      } catch (PipelineException | KafkaException | InterruptedException e) {
         LOG.debug("word of a quota was lost: {}", e.getMessage());
       }
     }
   }
 
-  /** See {@link LivingBrokers} for why the clients cannot be left to find that out themselves. */
-  private void leaveLostBrokers() {
+  private void replaceSilencedWriters() {
     try {
       while (!closed) {
         Thread.sleep(LOOK_INTERVAL);
         try {
-          LivingBrokers living = pipeline.livingBrokers(lead.topic());
-          if (!living.brokers().isEmpty()) {
-            unheededBrokers.set(living);
-            if (writer.usesOtherThan(living) || writer.isSilenced()) {
-              replaceWriter(living);
-            }
+          if (writer.isSilenced()) {
+            replaceWriter();
           }
         } catch (PipelineException | KafkaException | IllegalStateException e) {
-          LOG.debug("the living brokers were not found: {}", e.getMessage());
+          LOG.debug("the writer was not replaced: {}", e.getMessage());
         }
       }
     } catch (InterruptedException e) {
@@ -231,9 +222,8 @@ public final class ControlTopics implements AutoCloseable {
     }
   }
 
-  private void replaceWriter(LivingBrokers living) throws InterruptedException {
-    ControlWriter unused =
-        new ControlWriter(living.asBootstrap(ControlReader.connectionSettings(pipeline)), topics);
+  private void replaceWriter() throws InterruptedException {
+    ControlWriter unused = new ControlWriter(pipeline, topics);
     try {
       boolean ready = unused.becomesReady(LOOK_INTERVAL);
       synchronized (this) {
@@ -309,10 +299,6 @@ public final class ControlTopics implements AutoCloseable {
   }
 
   private void read(long waitMillis, Listener listener) {
-    LivingBrokers living = unheededBrokers.getAndSet(null);
-    if (living != null) {
-      reader.keepTo(living);
-    }
     reader.poll(waitMillis, record -> dispatch(record, listener));
   }
 
@@ -344,7 +330,7 @@ public final class ControlTopics implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    brokerWatch.interrupt();
+    quotaWatch.interrupt();
     try (reader) {
       writer.close();
     }

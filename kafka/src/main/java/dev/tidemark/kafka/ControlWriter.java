@@ -1,7 +1,5 @@
 package dev.tidemark.kafka;
 
-import dev.tidemark.kafka.protocol.connection.LivingBrokers;
-import dev.tidemark.kafka.protocol.connection.MonotonicTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +10,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,8 +28,9 @@ final class ControlWriter implements AutoCloseable {
   private final Metric throttleMillis;
   private final long madeNanos = System.nanoTime();
 
-  ControlWriter(Map<String, Object> settings, List<String> topics) {
+  ControlWriter(Pipeline pipeline, List<String> topics) {
     this.topics = topics;
+    Map<String, Object> settings = ControlReader.connectionSettings(pipeline);
     settings.put("acks", "1");
     settings.put("enable.idempotence", false);
     settings.put("retries", 0);
@@ -45,9 +43,7 @@ final class ControlWriter implements AutoCloseable {
     settings.put("buffer.memory", 4 * LARGEST_MESSAGE_BYTES);
     settings.put("max.request.size", LARGEST_MESSAGE_BYTES);
     settings.put("metadata.max.idle.ms", Long.MAX_VALUE / 2);
-    producer =
-        MonotonicTime.impose(
-            new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
+    producer = pipeline.clients().producer(settings);
     throttleMillis =
         producer.metrics().values().stream()
             .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
@@ -66,13 +62,6 @@ final class ControlWriter implements AutoCloseable {
       Thread.sleep(10);
     }
     return isReady();
-  }
-
-  /** Whether it would send any message to a broker that is not among these. */
-  boolean usesOtherThan(LivingBrokers living) {
-    return topics.stream()
-        .flatMap(topic -> partitions(topic).stream())
-        .anyMatch(living::lackLeader);
   }
 
   /** Whether a quota has lately held it back. */

@@ -16,7 +16,6 @@ import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
-import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import dev.tidemark.kafka.protocol.connection.QuotaProbe;
 import dev.tidemark.kafka.protocol.connection.SizeLimits;
 import dev.tidemark.kafka.protocol.connection.UnknownProperties;
@@ -346,8 +345,8 @@ public final class Pipeline implements Remains, AutoCloseable {
     return topics;
   }
 
-  LivingBrokers livingBrokers(String anyTopic) {
-    return clients.findLivingBrokers(anyTopic);
+  Clients clients() {
+    return clients;
   }
 
   /** Why this process is unfit for work, if it has long been unable to reach a living broker. */

@@ -94,7 +94,7 @@ class CutOffBrokerIT implements ControlTopics.Listener {
       toController.cut(TcpProxy.Cut.BOTH);
       Observe.await(() -> {
         ping(control);
-        return pipeline.livingBrokers(LEAD.topic()).brokers().size() == 1;
+        return pipeline.clients().lostBrokers().contains(1);
       });
 
       awaitEcho(control);
@@ -113,8 +113,7 @@ class CutOffBrokerIT implements ControlTopics.Listener {
         assertThat(appendAndRead(relay, log)).containsExactly(0L);
 
         toController.cut(TcpProxy.Cut.BOTH);
-        Observe.await(() ->
-            log.poll(50).isEmpty() && merger.livingBrokers("p._journal").brokers().size() == 1);
+        Observe.await(() -> log.poll(50).isEmpty() && merger.clients().lostBrokers().contains(1));
 
         assertThat(appendAndRead(relay, log)).containsExactly(1L);
       }

@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class KafkaProgress implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaProgress.class);
   private static final long UNUSED_NANOS = Duration.ofSeconds(30).toNanos();
-  private static final long CHECK_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int FETCH_BYTES = 1 << 20;
   private static final int POLL_RECORDS = 16;
@@ -113,21 +112,11 @@ public final class KafkaProgress implements AutoCloseable {
       CatchUp catchUp = new CatchUp(consumer);
       catchUp.rewind(partitions);
       LatestProgress latest = new LatestProgress();
-      long leadersCheckedNanos = System.nanoTime();
       // Once the pipeline has grown, the next call starts over with all partitions.
       while ((System.nanoTime() - usedNanos < UNUSED_NANOS && partitions.size() == topics.shards())
           || !caughtUp.isDone()) {
         if (catchUp.isDone()) {
           caughtUp.complete(latest);
-        }
-        if (System.nanoTime() - leadersCheckedNanos > CHECK_NANOS) {
-          leadersCheckedNanos = System.nanoTime();
-          if (clients
-              .livingBrokers()
-              .filter(living -> living.leaveOut(consumer, partitions))
-              .isPresent()) {
-            throw new PipelineException("Kafka has given up a broker that it was read from");
-          }
         }
         try {
           var records = consumer.poll(POLL);

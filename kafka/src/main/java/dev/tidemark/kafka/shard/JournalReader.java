@@ -9,7 +9,6 @@ import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.FetchMemoryPool;
-import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.shard.JournalLostException;
 import java.time.Duration;
@@ -30,7 +29,6 @@ final class JournalReader implements AutoCloseable {
   private static final Duration LARGE_BATCH_WAIT = Duration.ofSeconds(5);
   private static final long CHECK_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final Clients clients;
   private final TopicPartition partition;
   private final Topics topics;
   private final int fetchBytes;
@@ -40,41 +38,26 @@ final class JournalReader implements AutoCloseable {
   private Uuid journal;
 
   private Uuid present;
-  private KafkaConsumer<byte[], byte[]> consumer;
+  private final KafkaConsumer<byte[], byte[]> consumer;
 
-  /** Where a new consumer would go on. Negative for the journal's beginning. */
+  /** What the next poll begins with. Negative for the journal's beginning. */
   private long nextOffset = -1;
 
   private BatchStarts starts = new BatchStarts();
 
   private long checkedNanos = System.nanoTime();
-  private long leaderCheckedNanos = System.nanoTime();
   private @Nullable CompletableFuture<Boolean> check;
 
   JournalReader(Clients clients, Topics topics, TopicPartition partition, LongPredicate leaderHas) {
-    this.clients = clients;
     this.leaderHas = leaderHas;
     this.partition = partition;
     this.topics = topics;
     fetchBytes = clients.buffers().journalFetchBytes(topics.shardCounts().merged());
     present = topics.id(partition.topic());
     journal = present;
-    consumer = connect(nextOffset);
-  }
-
-  private KafkaConsumer<byte[], byte[]> connect(long offset) {
-    var consumer = clients.consumer("journal", fetchBytes, Duration.ofMillis(500));
+    consumer = clients.consumer("journal", fetchBytes, Duration.ofMillis(500));
     consumer.assign(List.of(partition));
-    seek(consumer, partition, offset);
-    return consumer;
-  }
-
-  private static void seek(KafkaConsumer<?, ?> consumer, TopicPartition partition, long offset) {
-    if (offset < 0) {
-      consumer.seekToBeginning(List.of(partition));
-    } else {
-      consumer.seek(partition, offset);
-    }
+    consumer.seekToBeginning(List.of(partition));
   }
 
   Uuid journal() {
@@ -103,15 +86,16 @@ final class JournalReader implements AutoCloseable {
       present = topics.id(partition.topic());
       journal = present;
       check = null;
+      consumer.seekToBeginning(List.of(partition));
+    } else {
+      consumer.seek(partition, offset);
     }
     nextOffset = offset;
-    seek(consumer, partition, offset);
   }
 
   List<Journaled> poll(int waitMillis) {
     checkIdentity();
     try {
-      leaveLostLeader();
       return unpack(Duration.ofMillis(waitMillis));
     } catch (OffsetOutOfRangeException e) {
       // A deposed leader, or a follower that is behind, also says that an offset is out of range.
@@ -156,20 +140,6 @@ final class JournalReader implements AutoCloseable {
       FetchMemoryPool.letGoIfLarge(consumer, partition);
     }
     return batches;
-  }
-
-  /** See {@link LivingBrokers} for why the consumer cannot be left to find that out itself. */
-  private void leaveLostLeader() {
-    LivingBrokers living = clients.livingBrokers().orElse(null);
-    if (living == null || System.nanoTime() - leaderCheckedNanos < CHECK_NANOS) {
-      return;
-    }
-    leaderCheckedNanos = System.nanoTime();
-    if (living.leaveOut(consumer, List.of(partition))) {
-      KafkaConsumer<byte[], byte[]> next = connect(nextOffset);
-      Clients.close(consumer);
-      consumer = next;
-    }
   }
 
   /** A consumer just waits for a deleted topic, and may read on in a new one of the same name. */

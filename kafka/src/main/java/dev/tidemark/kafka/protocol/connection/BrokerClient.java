@@ -7,11 +7,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.NetworkClient;
@@ -47,26 +49,25 @@ public final class BrokerClient implements AutoCloseable {
   private static final Set<Errors> NOT_THERE =
       Set.of(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.TOPIC_AUTHORIZATION_FAILED);
 
-  private final Set<Node> used = new HashSet<>();
+  private final Waits waits = new Waits();
   private final SizeLimits sizeLimits = new SizeLimits(this);
   private final Metrics metrics = new Metrics();
   private final ApiVersions apiVersions = new ApiVersions();
-  private final BrokerMonitor brokerMonitor;
+  private final BrokerViews views;
   private final MetadataCache metadata;
   private final NetworkClient client;
   private final String bootstrap;
   private final int requestTimeoutMillis;
 
-  BrokerClient(
-      Map<String, Object> properties, int requestTimeoutMillis, BrokerMonitor brokerMonitor) {
-    this.brokerMonitor = brokerMonitor;
+  BrokerClient(Map<String, Object> properties, int requestTimeoutMillis, BrokerViews views) {
+    this.views = views;
     ProducerConfig config = new ProducerConfig(properties);
     List<String> servers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
     bootstrap = String.join(",", servers);
     this.requestTimeoutMillis = requestTimeoutMillis;
     LogContext context = new LogContext();
     long maxAgeMillis = config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG);
-    metadata = new MetadataCache(maxAgeMillis, context, brokerMonitor);
+    metadata = new MetadataCache(maxAgeMillis, context);
     ClientUtils.maybeBootstrapMetadataSynchronously(config, servers, metadata);
     client =
         ClientUtils.createNetworkClient(
@@ -82,7 +83,7 @@ public final class BrokerClient implements AutoCloseable {
             null,
             null);
     FetchMemoryPool.budget(client);
-    PatientSelector.install(client);
+    BrokerSelector.install(client, views);
   }
 
   /** Starts the clock on one operation. {@code what} completes "cannot ...". */
@@ -92,7 +93,6 @@ public final class BrokerClient implements AutoCloseable {
 
   /** The leaders that are known. Topics not seen before are first looked up, all in one request. */
   public Map<TopicPartition, Node> leaders(Collection<TopicPartition> partitions) {
-    heedBrokerMonitor();
     if (metadata.want(partitions)) {
       refresh();
     }
@@ -183,7 +183,6 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   public @Nullable Node anyBroker() {
-    heedBrokerMonitor();
     return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
   }
 
@@ -198,11 +197,9 @@ public final class BrokerClient implements AutoCloseable {
 
   /** Connects if need be. If this is false, a request would not have left. */
   public boolean reaches(Node broker) {
-    heedBrokerMonitor();
     try {
-      return !metadata.isDropped(broker)
-          && NetworkClientUtils.awaitReady(
-              client, broker, MonotonicTime.CLOCK, requestTimeoutMillis);
+      return NetworkClientUtils.awaitReady(
+          client, broker, MonotonicTime.CLOCK, requestTimeoutMillis);
     } catch (IOException e) {
       return false;
     }
@@ -250,13 +247,36 @@ public final class BrokerClient implements AutoCloseable {
 
   /** For requests that do not wait for one another. Other calls queue behind them. */
   Calls calls() {
-    return new Calls(client, metadata, brokerMonitor, requestTimeoutMillis, this::poll, used::add);
+    return new Calls(client, views, requestTimeoutMillis, this::poll, waits);
   }
 
-  /** Whether Kafka has given up a broker that this client has used. Asks it afresh. */
-  public boolean missesBroker() {
-    refresh();
-    return used.stream().anyMatch(metadata::isDropped);
+  /** As {@link #hasLostBesides}, for any broker with a replica of one of these. */
+  public boolean haveLostReplica(Collection<TopicPartition> partitions) {
+    var _ = leaders(partitions);
+    return views.isSettled()
+        && partitions.stream()
+            .map(metadata.fetch()::partition)
+            .filter(Objects::nonNull)
+            .flatMap(partition -> Stream.of(partition.replicas()))
+            .anyMatch(replica -> replica.isEmpty() || lostBrokers().contains(replica.id()));
+  }
+
+  /** The ids of those that Kafka has given up since this process began. Does not wait. */
+  public Set<Integer> lostBrokers() {
+    return views.lost();
+  }
+
+  /**
+   * Whether Kafka has given up a broker besides these, and what only waited for its replicas has
+   * had time to end. Does not wait.
+   */
+  public boolean hasLostBesides(Set<Integer> brokers) {
+    return views.hasLostBesides(brokers);
+  }
+
+  /** How long this client's calls have taken. */
+  public Waits waits() {
+    return waits;
   }
 
   /** Asks for the topics' leaders again, and waits a little for the answer. */
@@ -299,17 +319,7 @@ public final class BrokerClient implements AutoCloseable {
     if (Thread.currentThread().isInterrupted()) {
       throw new PipelineException("interrupted while waiting for Kafka");
     }
-    heedBrokerMonitor();
     client.poll(millis, now());
-  }
-
-  private void heedBrokerMonitor() {
-    for (Node gone : metadata.heedBrokerMonitor(now())) {
-      // The delay is zero for a broker that was never called, and disconnecting that would throw.
-      if (client.connectionDelay(gone, now()) > 0) {
-        client.disconnect(gone.idString());
-      }
-    }
   }
 
   private static long now() {

@@ -1,111 +1,118 @@
 package dev.tidemark.kafka.protocol.connection;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.kafka.common.PipelineException;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Knows, for all of a process's clients, which brokers Kafka has given up. Safe to share between
- * threads.
+ * Keeps the {@link BrokerViews} of all of a process's clients. Safe to share between threads.
  *
- * <p>A broker whose machine has died closes no connection. A {@link BrokerClient} that waits cannot
- * ask about that itself: its connections to the living brokers may all be taken, and the dead one's
- * is then the only one that seems free. So while any client waits, a thread asks over one of its
- * own.
+ * <p>No client can find out by itself that Kafka has given up a broker. A dead machine closes no
+ * connection, and a broker that is cut off from its peers answers every request from its old view.
+ * So a thread asks each broker once a second, over connections of its own. It takes them in turn,
+ * so the more brokers there are, the sooner it hears of a loss.
  */
 final class BrokerMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMonitor.class);
-  private static final long WATCH_MILLIS = 2000;
-  private static final long INTERVAL_MILLIS = 100;
+  private static final long ROUND_MILLIS = 1000;
 
-  private final Supplier<BrokerClient> connect;
-  private final Set<String> lost = new HashSet<>();
-  private Set<String> living = Set.of();
-  private @Nullable Thread thread;
-  private long watchUntilMillis;
+  private final BrokerViews views = new BrokerViews();
+  private final Thread thread;
+
+  /** When each broker that has a question open was asked it. */
+  private final Map<Node, Long> askedMillis = new HashMap<>();
+
   private boolean closed;
-  private volatile @Nullable Loss loss;
 
-  /** The first answer that lacked a broker, less its topics, and when it came. */
-  record Loss(MetadataResponse brokersOnly, long millis) {}
-
+  /** {@code connect} gives a client that also calls lost brokers. */
   BrokerMonitor(Supplier<BrokerClient> connect) {
-    this.connect = connect;
+    thread = Thread.ofPlatform().name("broker-monitor").daemon().unstarted(() -> watch(connect));
   }
 
-  /** Takes note of any broker's list of brokers. */
-  synchronized void hear(MetadataResponse answer, long nowMillis) {
-    Set<String> listed =
-        answer.brokers().stream()
-            .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
-            .collect(Collectors.toSet());
-    if (!listed.containsAll(living)) {
-      var brokersOnly =
-          new MetadataResponseData()
-              .setBrokers(answer.data().brokers())
-              .setClusterId(answer.clusterId())
-              .setControllerId(answer.data().controllerId());
-      loss =
-          new Loss(new MetadataResponse(brokersOnly, ApiKeys.METADATA.latestVersion()), nowMillis);
-    }
-    lost.addAll(living);
-    lost.removeAll(listed);
-    living = listed;
-  }
-
-  /** The latest one. */
-  @Nullable Loss loss() {
-    return loss;
-  }
-
-  /** These addresses without those of lost brokers, unless none would be left. */
-  synchronized String withoutLost(String bootstrap) {
-    List<String> left =
-        Stream.of(bootstrap.split(",", -1)).filter(one -> !lost.contains(one.strip())).toList();
-    return left.stream().allMatch(String::isBlank) ? bootstrap : String.join(",", left);
-  }
-
-  /** Keeps asking for a while from now. Does not wait. */
-  synchronized void watch(long nowMillis) {
-    watchUntilMillis = nowMillis + WATCH_MILLIS;
-    // With one broker there is nobody else to ask.
-    if (!closed && living.size() + lost.size() > 1 && (thread == null || !thread.isAlive())) {
-      thread = Thread.ofPlatform().name("broker-monitor").daemon().start(this::ask);
+  /** Does nothing after the first call. */
+  synchronized void start() {
+    if (!closed && thread.getState() == Thread.State.NEW) {
+      thread.start();
     }
   }
 
-  private void ask() {
-    try (BrokerClient brokerClient = connect.get()) {
-      while (isWanted()) {
-        brokerClient.refresh();
-        brokerClient.pause(INTERVAL_MILLIS);
+  BrokerViews views() {
+    return views;
+  }
+
+  private void watch(Supplier<BrokerClient> connect) {
+    try {
+      while (true) {
+        // A short command has ended by then, and a failure is not repeated at once.
+        Thread.sleep(ROUND_MILLIS);
+        try (BrokerClient brokerClient = connect.get()) {
+          askForEver(brokerClient);
+        } catch (PipelineException | KafkaException | IllegalStateException e) {
+          LOG.debug("the brokers could not be asked: {}", e.getMessage());
+          views.forget();
+          askedMillis.clear();
+        }
       }
-    } catch (PipelineException | KafkaException e) {
-      LOG.debug("the lookout has stopped", e);
+    } catch (InterruptedException e) {
+      // The process is stopping.
     }
   }
 
-  private synchronized boolean isWanted() {
-    return !closed && MonotonicTime.CLOCK.milliseconds() < watchUntilMillis;
+  private void askForEver(BrokerClient brokerClient) {
+    Calls calls = brokerClient.calls();
+    for (long turn = 0; ; turn++) {
+      List<Node> listed = views.listed();
+      if (listed.isEmpty()) {
+        brokerClient.findBrokers().forEach(broker -> ask(calls, broker));
+      } else {
+        ask(calls, listed.get((int) (turn % listed.size())));
+      }
+      long untilMillis = now() + ROUND_MILLIS / Math.max(1, listed.size());
+      for (long left = untilMillis - now(); left > 0; left = untilMillis - now()) {
+        if (calls.isEmpty()) {
+          brokerClient.pause(left);
+        } else {
+          calls.awaitAny(left).forEach((broker, answer) -> hear(calls, broker, answer));
+        }
+      }
+    }
+  }
+
+  private void ask(Calls calls, Node broker) {
+    if (askedMillis.putIfAbsent(broker, now()) == null) {
+      calls.start(broker, new MetadataRequest.Builder(List.of(), false));
+    }
+  }
+
+  private void hear(Calls calls, Node broker, Optional<AbstractResponse> answer) {
+    long askedAtMillis = requireNonNull(askedMillis.remove(broker));
+    if (answer.isEmpty()) {
+      views.wasSilent(broker.id(), askedAtMillis);
+    } else if (views.answered(broker.id(), ((MetadataResponse) answer.get()).brokers())) {
+      // A broker that is back counts as lost until every list has it.
+      views.listed().forEach(other -> ask(calls, other));
+    }
+  }
+
+  private static long now() {
+    return MonotonicTime.CLOCK.milliseconds();
   }
 
   @Override
   public synchronized void close() {
     closed = true;
-    if (thread != null) {
-      thread.interrupt();
-    }
+    thread.interrupt();
   }
 }

@@ -1,57 +1,47 @@
 package dev.tidemark.kafka.protocol.connection;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Requests of one {@link BrokerClient} that are under way, at most one for each broker. Each ends
  * by itself, so a quick broker can be given its next while a slow one is at work.
  */
 final class Calls {
-  private static final int DOUBT_MILLIS = 500;
-
-  /** A write that only waited for a lost broker's replicas is answered within this. */
-  private static final int GRACE_MILLIS = 250;
+  private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
 
   private final NetworkClient client;
-  private final MetadataCache metadata;
-  private final BrokerMonitor brokerMonitor;
+  private final BrokerViews views;
   private final int timeoutMillis;
   private final LongConsumer poll;
-  private final Consumer<Node> onStart;
+  private final Waits waits;
   private final Map<Node, Call> open = new HashMap<>();
-  private long doubtedAt = Long.MIN_VALUE;
 
   /** {@code poll} does the client's work for at most so many milliseconds. */
   Calls(
-      NetworkClient client,
-      MetadataCache metadata,
-      BrokerMonitor brokerMonitor,
-      int timeoutMillis,
-      LongConsumer poll,
-      Consumer<Node> onStart) {
+      NetworkClient client, BrokerViews views, int timeoutMillis, LongConsumer poll, Waits waits) {
     this.client = client;
-    this.metadata = metadata;
-    this.brokerMonitor = brokerMonitor;
+    this.views = views;
     this.timeoutMillis = timeoutMillis;
     this.poll = poll;
-    this.onStart = onStart;
+    this.waits = waits;
   }
 
   /** The request leaves during a wait, once there is a connection. */
   void start(Node broker, AbstractRequest.Builder<?> request) {
-    onStart.accept(broker);
     if (open.putIfAbsent(broker, new Call(broker, request)) != null) {
       throw new IllegalStateException(broker + " has a request already");
     }
@@ -83,6 +73,9 @@ final class Calls {
       open.forEach((broker, call) -> {
         if (call.hasEnded) {
           ended.put(broker, call.answer());
+          long tookMillis = now() - call.startedAt;
+          waits.add(broker, tookMillis);
+          LOG.trace("{} to broker {} took {} ms", call.kind, broker.id(), tookMillis);
         }
       });
       open.keySet().removeAll(ended.keySet());
@@ -101,39 +94,28 @@ final class Calls {
   private final class Call {
     private final Node broker;
     private final long startedAt = now();
-    private final int metadataVersion = metadata.updateVersion();
-
-    /** A request to a living broker may be waiting for one that it has sent to a dead one. */
-    private final List<Node> others = metadata.fetch().nodes();
-
+    private final Set<Integer> lostBefore = views.lost();
+    private final ApiKeys kind;
     private AbstractRequest.@Nullable Builder<?> unsent;
     private @Nullable ClientResponse response;
     private boolean hasEnded;
-    private long giveUpAt = Long.MAX_VALUE;
 
     Call(Node broker, AbstractRequest.Builder<?> request) {
       this.broker = broker;
       unsent = request;
+      kind = request.apiKey();
     }
 
     void advance() {
-      long now = now();
       if (unsent != null) {
-        send(unsent, now);
+        send(unsent, now());
       }
       if (hasEnded) {
         return;
       }
-      if (now > Math.max(startedAt, doubtedAt) + DOUBT_MILLIS) {
-        doubtedAt = now;
-        brokerMonitor.watch(now);
-        metadata.requestUpdate(false);
-      }
-      if (metadata.updateVersion() != metadataVersion
-          && (metadata.isDropped(broker) || others.stream().anyMatch(metadata::isDropped))) {
-        giveUpAt = Math.min(giveUpAt, Math.max(now + GRACE_MILLIS, startedAt + DOUBT_MILLIS));
-      }
-      if (now > giveUpAt) {
+      // A leader asks the coordinator before it takes a transaction's first batch, and waits 30 s
+      // for a dead one. No other request waits for a third broker once Kafka has given that up.
+      if (kind == ApiKeys.PRODUCE && views.hasLostBesides(lostBefore)) {
         client.disconnect(broker.idString());
       }
     }

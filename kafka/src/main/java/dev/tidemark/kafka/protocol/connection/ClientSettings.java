@@ -95,6 +95,8 @@ public final class ClientSettings {
   Map<String, Object> forConsumer(String role, int fetchBytes, Duration fetchWait) {
     Map<String, Object> properties = tuned(role);
     limitRequests(properties, FETCH_MILLIS);
+    // While a leader is dead, the pause between two questions for its successor grows to this.
+    properties.putIfAbsent(CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG, 100);
     properties.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1_000);
     properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
     properties.remove(ConsumerConfig.GROUP_PROTOCOL_CONFIG);

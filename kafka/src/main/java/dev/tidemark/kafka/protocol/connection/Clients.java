@@ -6,41 +6,40 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Makes a process's Kafka clients, and holds what they share. Nothing starts before it is used. */
 public final class Clients implements AutoCloseable {
+  private static final String[] CONSUMERS_CLIENT = {"delegate", "client", "client"};
+
   private final String bootstrap;
   private final ClientSettings settings;
   private final FirstContact firstContact;
   private final MemoryLimits buffers = new MemoryLimits(Runtime.getRuntime().maxMemory());
-  private final BrokerMonitor brokerMonitor =
-      new BrokerMonitor(() -> brokerClient("broker-monitor"));
-  private final BrokerReach brokerReach =
-      new BrokerReach(() -> brokerClient("broker-reach", settings().lookupMillis()));
+  private final BrokerMonitor brokerMonitor = new BrokerMonitor(this::monitorsClient);
   private final BrokerClientPool brokerClients = new BrokerClientPool(() -> brokerClient("shared"));
   private final ExecutorService encoders =
       pool("encoder-", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
   private final ExecutorService fetchers =
       pool("fetcher-", buffers.prefetches().availablePermits());
   private final Map<String, Admin> admins = new HashMap<>();
-  private volatile @Nullable LivingBrokers living;
   private boolean closed;
 
   public Clients(KafkaOptions options) {
@@ -70,7 +69,7 @@ public final class Clients implements AutoCloseable {
     if (closed) {
       throw new PipelineException("the pipeline is closed");
     }
-    return admins.computeIfAbsent(role, _ -> connect(() -> newAdmin(properties.apply(role))));
+    return admins.computeIfAbsent(role, _ -> connect(properties.apply(role), this::newAdmin));
   }
 
   /**
@@ -82,32 +81,24 @@ public final class Clients implements AutoCloseable {
     ClientFields.set(
         ClientFields.get(admin, "client"), "defaultRequestTimeoutMs", settings.lookupMillis());
     FetchMemoryPool.limitAnswers((NetworkClient) ClientFields.get(admin, "client"));
-    return MonotonicTime.impose(admin);
+    return guard(MonotonicTime.impose(admin), "client");
   }
 
   public BrokerClient brokerClient(String role) {
-    return brokerClient(role, settings.requestMillis());
+    return connect(
+        settings.forLink(role),
+        properties ->
+            new BrokerClient(properties, settings.requestMillis(), brokerMonitor.views()));
   }
 
-  private BrokerClient brokerClient(String role, int requestMillis) {
-    return connect(() ->
-        new BrokerClient(
-            avoidingLost(settings.forLink(role), bootstrap), requestMillis, brokerMonitor));
+  private BrokerClient monitorsClient() {
+    return new BrokerClient(
+        settings.forLink("broker-monitor"), settings.lookupMillis(), new BrokerViews());
   }
 
-  /** Asks two brokers, and keeps the answer for {@link #livingBrokers}. */
-  public LivingBrokers findLivingBrokers(String anyTopic) {
-    LivingBrokers found =
-        new LivingBrokers(brokerClients.use(client -> TopicMetadata.brokers(client, anyTopic)));
-    if (!found.brokers().isEmpty()) {
-      living = found;
-    }
-    return found;
-  }
-
-  /** As they were last found, which a node does every few seconds. Does not wait. */
-  public Optional<LivingBrokers> livingBrokers() {
-    return Optional.ofNullable(living);
+  /** As {@link BrokerClient#lostBrokers}. */
+  public Set<Integer> lostBrokers() {
+    return brokerMonitor.views().lost();
   }
 
   /**
@@ -121,9 +112,10 @@ public final class Clients implements AutoCloseable {
     });
   }
 
-  /** See {@link BrokerReach}. Does not wait. */
+  /** See {@link BrokerViews#unreached}. Does not wait. */
   public Optional<Node> unreachedBroker() {
-    return brokerReach.unreached();
+    brokerMonitor.start();
+    return brokerMonitor.views().unreached();
   }
 
   /**
@@ -137,17 +129,31 @@ public final class Clients implements AutoCloseable {
   /** For records that are known to be small. */
   public KafkaConsumer<byte[], byte[]> consumer(
       String role, int fetchBytes, Duration fetchWait, int pollRecords) {
-    // The configured addresses may name only a broker that has been cut off from the others.
-    String addresses = livingBrokers().map(brokers -> brokers.besides(bootstrap)).orElse(bootstrap);
-    Map<String, Object> properties =
-        avoidingLost(settings.forConsumer(role, fetchBytes, fetchWait), addresses);
+    Map<String, Object> properties = settings.forConsumer(role, fetchBytes, fetchWait);
     properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, pollRecords);
-    KafkaConsumer<byte[], byte[]> consumer = connect(() -> stockConsumer(properties));
-    NetworkClient client =
-        (NetworkClient) ClientFields.get(consumer, "delegate", "client", "client");
-    FetchMemoryPool.budget(client);
-    PatientSelector.install(client);
-    return consumer;
+    KafkaConsumer<byte[], byte[]> consumer = connect(properties, Clients::stockConsumer);
+    FetchMemoryPool.budget((NetworkClient) ClientFields.get(consumer, CONSUMERS_CLIENT));
+    return guard(consumer, CONSUMERS_CLIENT);
+  }
+
+  /** With just these settings. */
+  public KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> properties) {
+    return guard(connect(properties, Clients::stockConsumer), CONSUMERS_CLIENT);
+  }
+
+  /** With just these settings. */
+  public KafkaProducer<byte[], byte[]> producer(Map<String, Object> properties) {
+    KafkaProducer<byte[], byte[]> producer =
+        connect(
+            properties,
+            all -> new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer()));
+    return guard(MonotonicTime.impose(producer), "sender", "client");
+  }
+
+  /** Keeps a stock client from lost brokers. The path leads to its network client. */
+  private <C> C guard(C client, String... path) {
+    BrokerSelector.install((NetworkClient) ClientFields.get(client, path), brokerMonitor.views());
+    return client;
   }
 
   /** Kafka's own consumer, except that its waits do not go by the wall clock. */
@@ -191,22 +197,18 @@ public final class Clients implements AutoCloseable {
     encoders.shutdown();
     fetchers.shutdownNow();
     brokerMonitor.close();
-    brokerReach.close();
     brokerClients.close();
     admins.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 
-  /** A client that first asks a silent broker waits for seconds. */
-  private Map<String, Object> avoidingLost(Map<String, Object> properties, String addresses) {
-    properties.put(
-        CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokerMonitor.withoutLost(addresses));
-    return properties;
-  }
-
-  private <T> T connect(Supplier<T> client) {
+  private <T> T connect(Map<String, Object> properties, Function<Map<String, Object>, T> client) {
     firstContact.refuseOtherProtocols();
+    brokerMonitor.start();
+    // A client that first asks a silent broker waits for seconds.
+    properties.put(
+        CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokerMonitor.views().bootstrap(bootstrap));
     try {
-      return client.get();
+      return client.apply(properties);
     } catch (KafkaException e) {
       throw PipelineException.of("connect to Kafka at " + bootstrap, e);
     }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.Cluster;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -16,7 +15,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one {@link BrokerClient} knows of the brokers, and of the topics that it has been asked
@@ -37,8 +35,6 @@ final class MetadataCache extends Metadata {
   /** The last version of an answer whose leader epochs Kafka's client does not rely on. */
   private static final short WITHOUT_EPOCHS = 8;
 
-  private final BrokerMonitor brokerMonitor;
-
   /** By topic, the partitions that it has been asked about. */
   private final Map<String, Set<Integer>> wanted = new HashMap<>();
 
@@ -47,12 +43,9 @@ final class MetadataCache extends Metadata {
 
   private final Set<String> unknown = new HashSet<>();
   private Set<String> forgotten = Set.of();
-  private BrokerMonitor.@Nullable Loss heeded;
 
-  MetadataCache(long maxAgeMillis, LogContext context, BrokerMonitor brokerMonitor) {
+  MetadataCache(long maxAgeMillis, LogContext context) {
     super(5, 250, maxAgeMillis, context, new ClusterResourceListeners());
-    this.brokerMonitor = brokerMonitor;
-    heeded = brokerMonitor.loss();
   }
 
   /** Returns whether any of them has to be looked up, as it is new. */
@@ -101,7 +94,6 @@ final class MetadataCache extends Metadata {
     super.update(requestVersion, narrowed(answer), partial, nowMillis);
     if (!partial) {
       unknown.clear();
-      brokerMonitor.hear(answer, nowMillis);
     }
     answer.topicMetadata().forEach(topic -> unknown.remove(topic.topic()));
     unknown.addAll(answer.topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
@@ -129,30 +121,6 @@ final class MetadataCache extends Metadata {
     return new MetadataResponse(
         narrow,
         answer.hasReliableLeaderEpochs() ? ApiKeys.METADATA.latestVersion() : WITHOUT_EPOCHS);
-  }
-
-  /** Takes in a loss that another client has heard of, and returns the brokers that are gone. */
-  List<Node> heedBrokerMonitor(long nowMillis) {
-    BrokerMonitor.Loss loss = brokerMonitor.loss();
-    if (loss == null || loss.equals(heeded)) {
-      return List.of();
-    }
-    heeded = loss;
-    if (loss.millis() <= lastSuccessfulUpdate()) {
-      return List.of();
-    }
-    List<Node> before = fetch().nodes();
-    updateWithCurrentRequestVersion(loss.brokersOnly(), true, nowMillis);
-    requestUpdate(true);
-    return before.stream().filter(this::isDropped).toList();
-  }
-
-  /** Whether Kafka has given this broker up. */
-  boolean isDropped(Node broker) {
-    Cluster cluster = fetch();
-    return broker.id() >= 0
-        && !cluster.isBootstrapConfigured()
-        && cluster.nodeById(broker.id()) == null;
   }
 
   /**

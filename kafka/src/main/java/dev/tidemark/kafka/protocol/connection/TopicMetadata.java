@@ -76,14 +76,6 @@ public final class TopicMetadata {
     return present;
   }
 
-  /** The brokers that a topic's replicas agree on. One that is cut off still lists itself. */
-  public static List<Node> brokers(BrokerClient brokerClient, String anyTopic) {
-    List<MetadataResponse> answers = confirmed(brokerClient, List.of(anyTopic), List.of());
-    return answers.getFirst().brokers().stream()
-        .filter(broker -> answers.stream().allMatch(answer -> answer.brokers().contains(broker)))
-        .toList();
-  }
-
   /**
    * Answers of which one is up to date. A broker that is cut off from the controllers goes on with
    * its old view, and no count of brokers outvotes it, as most may be cut off. But only a replica

@@ -42,6 +42,6 @@ public final class OldestPair {
   /** A late write can lower the number, which only has the next owner fence more ids. */
   void write(int pair) {
     var past = new ProducerFencer.Past(Set::of, () -> {});
-    var _ = new ProducerFencer(brokerClient, id, past).raise(BASE_MILLIS + pair);
+    var _ = new ProducerFencer(brokerClient, id, past).raise(BASE_MILLIS + pair, () -> {});
   }
 }

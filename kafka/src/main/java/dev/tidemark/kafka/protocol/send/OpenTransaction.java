@@ -55,7 +55,7 @@ public final class OpenTransaction implements AutoCloseable {
   private final Upkeep upkeep;
   private final Elections elections;
   private final Intents intents;
-  private final StepTimes times = new StepTimes();
+  private final StepTimes times;
   private final Map<TopicPartition, Long> ends = new HashMap<>();
   private final Set<TopicPartition> vetted = new HashSet<>();
   private final Map<Destination, Manifest.Part> parts = new HashMap<>();
@@ -81,6 +81,7 @@ public final class OpenTransaction implements AutoCloseable {
     this.upkeep = upkeep;
     this.elections = elections;
     this.intents = intents;
+    times = new StepTimes(brokerClient.waits(), System::nanoTime);
   }
 
   /** Empties the queues, and stores what their topics take. */
@@ -193,7 +194,7 @@ public final class OpenTransaction implements AutoCloseable {
     intents.committed(ends.keySet(), transactions::awaitCompletion);
     isCompleting = false;
     times.ended(Step.COMPLETION);
-    times.committed(transactions.id(), ends.size());
+    times.committed(transactions.id(), ends.size(), brokerClient.lostBrokers());
     actions.forEach(Runnable::run);
     ends.clear();
     parts.clear();

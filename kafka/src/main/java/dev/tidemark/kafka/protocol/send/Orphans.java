@@ -93,7 +93,7 @@ final class Orphans {
   /** As a fence would, under the next producer epoch. An id that is stuck then stays plainly so. */
   private void abort(TransactionMarkers.Open open) {
     LOG.warn("Kafka has forgotten a transaction that is open in {}; aborting it", open.partition());
-    if (!markers.writeIfAllowed(open.fenced(), /* commit= */ false)) {
+    if (!markers.writeIfAllowed(List.of(open.fenced()), /* commit= */ false)) {
       throw TransactionMarkers.needsTheRight(open);
     }
   }

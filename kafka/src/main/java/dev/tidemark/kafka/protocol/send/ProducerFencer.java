@@ -110,7 +110,11 @@ public final class ProducerFencer {
   /** The producer epoch that was granted, or in which the id is stuck. */
   private Manifest.Producer latest = Manifest.Producer.NONE;
 
-  private boolean isPassedOver;
+  /** The transaction in which the id was passed over, if it was. */
+  private @Nullable TransactionState passedOver;
+
+  /** Whether this user has been refused a marker that the coordinator will yet write. */
+  private boolean mustWait;
 
   /** Whether the coordinator had forgotten producer epochs, and with them how they ended. */
   private boolean hadGoneBack;
@@ -135,14 +139,19 @@ public final class ProducerFencer {
   /**
    * Returns once no earlier producer epoch has anything open, with the new one. Empty if the id is
    * stuck.
+   *
+   * @param fenceOtherwise keeps the id's owner from going on, should the id come free
    */
-  Optional<ProducerEpoch> raise(int timeoutMillis) {
+  Optional<ProducerEpoch> raise(int timeoutMillis, Runnable fenceOtherwise) {
     Retries retries = brokerClient.retries("fence " + id);
     while (true) {
       Look look = look();
       if (TransactionCoordinator.isCompleting(look.state())) {
-        passOver(look.state());
-        return Optional.empty();
+        fenceOtherwise.run();
+        if (passOver(look.state())) {
+          return Optional.empty();
+        }
+        continue;
       }
       Optional<ProducerEpoch> granted = request(look, timeoutMillis, retries);
       if (granted.isPresent()) {
@@ -158,7 +167,7 @@ public final class ProducerFencer {
 
   /** Whether the id is stuck or has gone back, or the transaction that it met was aborted. */
   boolean mayHaveAborted() {
-    return isPassedOver || hadGoneBack || outcomes.containsValue(false);
+    return passedOver != null || hadGoneBack || outcomes.containsValue(false);
   }
 
   /** Whether no denial may hide an open transaction from this fence. */
@@ -172,36 +181,30 @@ public final class ProducerFencer {
    */
   void requireAfter(Collection<Manifest.Producer> writers) {
     if (writers.stream().anyMatch(one -> one.id() == latest.id() && one.epoch() > latest.epoch())) {
-      if (!isPassedOver) {
+      if (passedOver == null) {
         throw new PipelineException("another node has written under " + id);
       }
       requireStillStuck();
     }
   }
 
-  /**
-   * For an id that was passed over. A deposed coordinator can make it seem stuck, so every leader
-   * of the shard's partitions is asked for the coordinator. One that has stored a later owner's
-   * records knows the broker that granted that owner's producer epoch.
-   */
+  /** For an id that was passed over. */
   void requireStillStuck() {
-    Map<Node, TopicPartition> led = new HashMap<>();
-    brokerClient.leaders(past.partitions().get()).forEach((one, leader) -> led.put(leader, one));
-    requireStuckAt(new TransactionCoordinator(brokerClient, id));
-    for (TopicPartition one : led.values()) {
-      requireStuckAt(
-          new TransactionCoordinator(
-              brokerClient, id, () -> brokerClient.leaders(List.of(one)).get(one)));
+    if (!isStill(requireNonNull(passedOver))) {
+      throw new PipelineException(id + " is no longer stuck, so it is fenced again");
     }
   }
 
-  private void requireStuckAt(TransactionCoordinator found) {
-    TransactionState state = found.presentState();
-    if (!TransactionCoordinator.isCompleting(state)
-        || !producer(state).equals(latest)
-        || !isStuck(state)) {
-      throw new PipelineException(id + " is no longer stuck, so it is fenced again");
-    }
+  private boolean isStill(TransactionState stuck) {
+    TransactionState state = coordinator.confirmedState(past.partitions().get());
+    return TransactionCoordinator.isCompleting(state)
+        && producer(state).equals(producer(stuck))
+        && state.transactionStartTimeMs() == stuck.transactionStartTimeMs();
+  }
+
+  /** A marker that was sent to a broker which then fell silent holds the id for 30 s. */
+  private boolean isStuck(TransactionState state) {
+    return isStuckForGood(state) || (!mustWait && brokerClient.haveLostReplica(awaited(state)));
   }
 
   /**
@@ -209,31 +212,40 @@ public final class ProducerFencer {
    * epoch, or an abort under the very epoch that has records open. The partition forgets the later
    * epoch after a day, but the age shows it by then.
    */
-  private boolean isStuck(TransactionState state) {
+  private boolean isStuckForGood(TransactionState state) {
     return System.currentTimeMillis() - state.transactionStartTimeMs() > Transactions.RUN.toMillis()
         || markers.haveFenced(awaited(state), producer(state))
         || (is(state, "PrepareAbort") && markers.haveOpen(awaited(state), producer(state)));
   }
 
   /**
-   * Writes the markers that the coordinator never will. A tear that results is finished later, and
-   * the transactions of later producer epochs are {@link Orphans}.
+   * Writes the markers that the coordinator has not, unless it returns false. A tear that results
+   * is finished later, and the transactions of later producer epochs are {@link Orphans}.
    */
-  private void passOver(TransactionState stuck) {
-    LOG.warn("Kafka cannot complete the last transaction of {}; passing over that id", id);
-    isPassedOver = true;
-    latest = producer(stuck);
+  private boolean passOver(TransactionState stuck) {
     boolean committed = is(stuck, "PrepareCommit");
-    int writtenEpoch = committed ? latest.epoch() : latest.epoch() - 1;
-    outcomes.put(writtenEpoch, committed);
+    int writtenEpoch = committed ? stuck.producerEpoch() : stuck.producerEpoch() - 1;
     Set<TopicPartition> partitions = awaited(stuck);
     partitions.addAll(past.partitions().get());
-    markers.missing(partitions, latest.id(), unseen::add).stream()
-        .filter(open -> open.producerEpoch() <= writtenEpoch)
-        .forEach(open -> end(open, committed));
-    if (!unwritten.isEmpty()) {
-      throw TransactionMarkers.needsTheRight(unwritten.keySet().iterator().next());
+    Set<TransactionMarkers.Open> left =
+        markers.missing(partitions, stuck.producerId(), unseen::add);
+    left.removeIf(open -> open.producerEpoch() > writtenEpoch);
+    // Otherwise those might be of the owner's next transaction.
+    if (!isStill(stuck)) {
+      return false;
     }
+    if (!markers.writeIfAllowed(left, committed)) {
+      if (isStuckForGood(stuck)) {
+        throw TransactionMarkers.needsTheRight(left.iterator().next());
+      }
+      mustWait = true;
+      return false;
+    }
+    LOG.warn("Kafka cannot complete the last transaction of {}; passing over that id", id);
+    passedOver = stuck;
+    latest = producer(stuck);
+    outcomes.put(writtenEpoch, committed);
+    return true;
   }
 
   private static Manifest.Producer producer(TransactionState state) {
@@ -287,9 +299,7 @@ public final class ProducerFencer {
       if (is(state, "Empty") || is(state, "CompleteAbort")) {
         boolean committed = is(state, "Empty");
         outcomes.put(epoch - 1, committed);
-        left.stream()
-            .filter(open -> open.producerEpoch() == epoch - 1)
-            .forEach(open -> end(open, committed));
+        end(left.stream().filter(open -> open.producerEpoch() == epoch - 1).toList(), committed);
       }
       if (is(state, "Ongoing")
           && left.stream().anyMatch(open -> open.producerEpoch() + 2 <= epoch)) {
@@ -409,7 +419,7 @@ public final class ProducerFencer {
       LOG.warn("Kafka lost a transaction's markers, and no longer knows how it ended");
       past.disown().run();
     }
-    left.forEach(open -> end(open, committed));
+    end(left, committed);
   }
 
   private static boolean is(TransactionState state, String name) {
@@ -421,10 +431,10 @@ public final class ProducerFencer {
     return markers.producers(past.partitions().get(), unseen::add);
   }
 
-  private void end(TransactionMarkers.Open open, boolean commit) {
-    announce(open, commit);
-    if (!markers.writeIfAllowed(open, commit)) {
-      unwritten.put(open, commit);
+  private void end(List<TransactionMarkers.Open> all, boolean commit) {
+    all.forEach(open -> announce(open, commit));
+    if (!markers.writeIfAllowed(all, commit)) {
+      all.forEach(open -> unwritten.put(open, commit));
     }
   }
 

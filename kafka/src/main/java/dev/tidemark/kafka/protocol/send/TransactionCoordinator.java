@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Retries;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -24,16 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class TransactionCoordinator {
   private final BrokerClient brokerClient;
   private final String id;
-  private final Supplier<@Nullable Node> guide;
   private @Nullable Node broker;
 
   TransactionCoordinator(BrokerClient brokerClient, String id) {
-    this(brokerClient, id, brokerClient::anyBroker);
-  }
-
-  /** {@code guide} gives the broker to ask where the coordinator is. */
-  TransactionCoordinator(BrokerClient brokerClient, String id, Supplier<@Nullable Node> guide) {
-    this.guide = guide;
     this.brokerClient = brokerClient;
     this.id = id;
   }
@@ -61,21 +57,48 @@ final class TransactionCoordinator {
       if (broker != null) {
         failed(Errors.NETWORK_EXCEPTION, retries);
       }
-      FindCoordinatorRequestData query =
-          new FindCoordinatorRequestData()
-              .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
-              .setKey(id);
-      AbstractResponse response =
-          brokerClient.call(guide.get(), new FindCoordinatorRequest.Builder(query));
+      AbstractResponse response = brokerClient.call(brokerClient.anyBroker(), search());
       Errors error = Retries.cause(response);
       if (error == Errors.NONE) {
-        var found = ((FindCoordinatorResponse) requireNonNull(response)).coordinators().getFirst();
-        broker = new Node(found.nodeId(), found.host(), found.port());
+        broker = named(requireNonNull(response));
       } else {
         retries.failed(error);
       }
     }
     return brokerClient.call(broker, request);
+  }
+
+  private FindCoordinatorRequest.Builder search() {
+    return new FindCoordinatorRequest.Builder(
+        new FindCoordinatorRequestData()
+            .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+            .setKey(id));
+  }
+
+  private static Node named(AbstractResponse answer) {
+    var found = ((FindCoordinatorResponse) answer).coordinators().getFirst();
+    return new Node(found.nodeId(), found.host(), found.port());
+  }
+
+  /**
+   * The state at the broker that every leader of these partitions names as the coordinator. A
+   * deposed one shows an old state, but a leader that has stored records since knows its successor.
+   */
+  TransactionState confirmedState(Set<TopicPartition> partitions) {
+    Retries retries = brokerClient.retries("find the coordinator of " + id);
+    while (true) {
+      Map<TopicPartition, Node> leaders = brokerClient.leaders(partitions);
+      List<Node> named =
+          brokerClient.callLeaders(leaders, _ -> search()).stream()
+              .filter(answer -> Retries.cause(answer) == Errors.NONE)
+              .map(TransactionCoordinator::named)
+              .toList();
+      TransactionState state = presentState();
+      if (Collections.frequency(named, broker) == Set.copyOf(leaders.values()).size()) {
+        return state;
+      }
+      failed(Errors.NOT_COORDINATOR, retries);
+    }
   }
 
   /** Whether the coordinator has decided the transaction, and not all its markers are written. */

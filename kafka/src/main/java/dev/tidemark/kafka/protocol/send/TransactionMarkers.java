@@ -22,9 +22,11 @@ import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 
 /**
  * Finds the partitions in which a transaction is open, and ends it there directly.
@@ -164,41 +166,72 @@ final class TransactionMarkers {
   }
 
   /**
-   * Only for an producer epoch that writes no more, as a late copy would end its next transaction.
+   * Only for a producer epoch that writes no more, as a late copy would end its next transaction.
    */
   void write(Open open, boolean commit) {
-    TopicPartition partition = open.partition();
-    var topic =
-        new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
-            .setName(partition.topic())
-            .setPartitionIndexes(List.of(partition.partition()));
-    var marker =
-        new WriteTxnMarkersRequestData.WritableTxnMarker()
-            .setProducerId(open.producerId())
-            .setProducerEpoch((short) open.producerEpoch())
-            .setCoordinatorEpoch(open.coordinatorEpoch())
-            .setTransactionResult(commit)
-            .setTopics(List.of(topic));
-    var request =
-        new WriteTxnMarkersRequest.Builder(
-            new WriteTxnMarkersRequestData().setMarkers(List.of(marker)));
-    Retries retries =
-        brokerClient.retries("end the transaction that Kafka left open in " + partition);
-    while (true) {
-      Errors error =
-          Retries.cause(
-              brokerClient.call(brokerClient.leaders(List.of(partition)).get(partition), request));
-      if (error == Errors.NONE) {
-        return;
+    write(List.of(open), commit);
+  }
+
+  /** As above, with one request to each leader. No two are in one partition. */
+  void write(Collection<Open> all, boolean commit) {
+    Map<TopicPartition, Open> left =
+        all.stream().collect(Collectors.toMap(Open::partition, one -> one));
+    Retries retries = brokerClient.retries("end a transaction that Kafka has left open");
+    while (!left.isEmpty()) {
+      Errors error = Errors.NETWORK_EXCEPTION;
+      for (AbstractResponse answer :
+          brokerClient.callLeaders(
+              brokerClient.leaders(left.keySet()),
+              led -> request(led.stream().map(left::get).toList(), commit))) {
+        for (var marker : ((WriteTxnMarkersResponse) answer).data().markers()) {
+          for (var topic : marker.topics()) {
+            for (var result : topic.partitions()) {
+              if (result.errorCode() == Errors.NONE.code()) {
+                left.remove(new TopicPartition(topic.name(), result.partitionIndex()));
+              } else {
+                error = Errors.forCode(result.errorCode());
+                retries.requirePatience(error);
+              }
+            }
+          }
+        }
       }
-      retries.failed(error);
+      if (!left.isEmpty()) {
+        retries.failed(error);
+      }
     }
   }
 
+  /** A broker answers for each producer id once, so all its partitions are in one entry. */
+  private static WriteTxnMarkersRequest.Builder request(List<Open> all, boolean commit) {
+    Open first = all.getFirst();
+    var marker =
+        new WriteTxnMarkersRequestData.WritableTxnMarker()
+            .setProducerId(first.producerId())
+            .setProducerEpoch((short) first.producerEpoch())
+            .setCoordinatorEpoch(first.coordinatorEpoch())
+            .setTransactionResult(commit);
+    for (Open open : all) {
+      // The others go in a later request.
+      if (open.producerId() == first.producerId()
+          && open.producerEpoch() == first.producerEpoch()
+          && open.coordinatorEpoch() == first.coordinatorEpoch()) {
+        marker
+            .topics()
+            .add(
+                new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
+                    .setName(open.partition().topic())
+                    .setPartitionIndexes(List.of(open.partition().partition())));
+      }
+    }
+    return new WriteTxnMarkersRequest.Builder(
+        new WriteTxnMarkersRequestData().setMarkers(List.of(marker)));
+  }
+
   /** As {@link #write}. Returns false if this user may not, or the server lacks the request. */
-  boolean writeIfAllowed(Open open, boolean commit) {
+  boolean writeIfAllowed(Collection<Open> all, boolean commit) {
     try {
-      write(open, commit);
+      write(all, commit);
       return true;
     } catch (PipelineException e) {
       if (e.getCause() instanceof ClusterAuthorizationException

@@ -15,11 +15,12 @@ import org.apache.kafka.common.TopicPartition;
  * One owner's hold on all of a shard's transactional ids: {@code id}, {@code id-spare}, {@code
  * id-spare-2} and so on.
  *
- * <p>Kafka can leave an id stuck for good, in a commit whose markers a partition refuses. Nobody
- * can fence that id, or write under it. So an owner goes through the ids in order, passes over the
- * stuck ones and fences the others. The first two that it has fenced are its main id and its spare.
- * It goes on to the last id that Kafka knows, as a stuck id can come free while a later one is in
- * use. See journal/stuck-transactional-ids.md.
+ * <p>Kafka can leave an id stuck: for good in a commit whose markers a partition refuses, and for
+ * 30 s if it has sent one to a broker that then falls silent. Nobody can fence that id, or write
+ * under it, and its owner is stopped by the {@link OwnerId} instead. So an owner goes through the
+ * ids in order, passes over the stuck ones and fences the others. The first two that it has fenced
+ * are its main id and its spare. It goes on to the last id that Kafka knows, as a stuck id can come
+ * free while a later one is in use. See journal/stuck-transactional-ids.md.
  *
  * <p>Kafka's cleaner can take a producer id that has had an abort for aborted ever after, and then
  * leaves deleted keys in a compacted topic. So a shard that has an {@link OldestPair} takes its ids
@@ -33,12 +34,14 @@ public final class TransactionalIds {
   private final List<ProducerFencer> fencers = new ArrayList<>();
   private final List<ProducerEpoch> held = new ArrayList<>();
   private final boolean inPairs;
+  private final OwnerId ownerId;
 
   /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
   public TransactionalIds(
       BrokerClient brokerClient, String first, int timeoutMillis, ProducerFencer.Past past) {
     Orphans orphans = new Orphans(brokerClient, first, past.ownsTopic());
     Set<TransactionMarkers.Open> openBefore = orphans.openIn(past.partitions().get());
+    ownerId = new OwnerId(brokerClient, first, timeoutMillis);
     OldestPair oldest = new OldestPair(brokerClient, first);
     OptionalInt from = oldest.read();
     inPairs = from.isPresent();
@@ -49,7 +52,9 @@ public final class TransactionalIds {
         break;
       }
       fencers.add(fencer);
-      fencer.raise(timeoutMillis).ifPresentOrElse(held::add, () -> stuck.add(fencer));
+      fencer
+          .raise(timeoutMillis, ownerId::take)
+          .ifPresentOrElse(held::add, () -> stuck.add(fencer));
     }
     // Whoever gets a stuck id after this look fences the later ids after this owner has.
     stuck.forEach(ProducerFencer::requireStillStuck);
@@ -60,6 +65,7 @@ public final class TransactionalIds {
     if (inPairs ? now.orElse(0) > ownPair || !areAllHeld(brokerClient) : now.isPresent()) {
       throw new PipelineException("another node has taken over from " + mainId());
     }
+    ownerId.hold();
     orphans.abortRestOf(openBefore);
     from.ifPresent(pair -> oldest.write(pair + settledPairs()));
   }
@@ -106,6 +112,11 @@ public final class TransactionalIds {
   /** As {@link ProducerFencer#settleUnseen}, for every id. */
   void settleUnseen(Collection<TopicPartition> partitions) {
     fencers.forEach(fencer -> fencer.settleUnseen(partitions));
+  }
+
+  /** Throws if a successor has passed over one of them. */
+  void confirmOwner() {
+    ownerId.confirm();
   }
 
   /** Whether no successor has fenced any of them. May be called from any thread. */

@@ -1,7 +1,5 @@
 package dev.tidemark.kafka.protocol.send;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
@@ -16,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -33,19 +33,20 @@ import org.slf4j.LoggerFactory;
  * One owner's run of transactions, of which at most one is open.
  *
  * <p>It speaks the protocol in which the client names its partitions. There, a late copy of a
- * commit request could commit the next transaction half way. So no transaction follows one whose
- * request got no answer. That request is still repeated until it has one, as a dying coordinator
- * may have committed some partitions, and a fence would abort the others.
+ * commit request could commit the next transaction half way. So no transaction follows under an id
+ * whose request got no answer. That request is still repeated until it has one, as a dying
+ * coordinator may have committed some partitions, and a fence would abort the others.
  *
  * <p>Kafka can lose {@link TransactionMarkers}. No transaction begins before all markers of the
  * last are replicated, so only the last can lack any, and the next producer epoch's {@link
  * ProducerFencer} writes them.
  *
- * <p>A marker on its way to a broker that dies silently blocks its transactional id for 30 s. So
- * there is a spare id, and the owner writes the markers itself and goes on under that. Every owner
- * fences first the main id and then the spare, and changes over only after a commit. Whoever fences
- * the main id after that commit therefore also fences the spare later than this owner did. See
- * {@link TransactionalIds}.
+ * <p>A marker on its way to a broker that dies silently blocks its transactional id for 30 s. For
+ * that and for an unanswered request there is a spare id, under which the owner goes on once it has
+ * seen to the markers. Without a spare it ends, and its successor passes over the blocked id. Every
+ * owner fences first the main id and then the spare, and changes over only after a commit. Whoever
+ * fences the main id after that commit therefore also fences the spare later than this owner did.
+ * See {@link TransactionalIds}.
  */
 public final class Transactions {
   /** A commit that takes longer than this to complete may never, or only much later. */
@@ -71,7 +72,6 @@ public final class Transactions {
   private static final int PARTITIONS_PER_LOOK_MILLI = 32;
 
   private static final long OVERDUE_LOOK_NANOS = Duration.ofMillis(250).toNanos();
-  private static final int STUCK_LOOKS = 3;
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
 
   private final BrokerClient brokerClient;
@@ -90,10 +90,15 @@ public final class Transactions {
   private long askedNanos;
   private long committedNanos;
 
-  /** Whether there has been a commit, and no transaction has begun since. */
-  private boolean lastWasCommit;
+  /** Whether there has been a commit that is not known to be complete. */
+  private boolean isCommitting;
 
-  private int overdueLooks;
+  /** Whether a request to commit got no answer, and so may yet arrive. */
+  private boolean mayArriveLate;
+
+  /** The brokers that Kafka had given up when the last transaction began. */
+  private Set<Integer> lostBefore = Set.of();
+
   private long overdueLookNanos = System.nanoTime();
 
   /** How long markers have lately taken. Asking for them sooner only loads the brokers. */
@@ -146,9 +151,12 @@ public final class Transactions {
 
   /** Brings partitions into the open transaction, or opens one. */
   void join(Collection<TopicPartition> partitions, Runnable recreateTopics) {
-    settle();
-    if (joined.isEmpty() && System.nanoTime() - renewNanos > 0) {
-      throw new PipelineException("it is time to renew " + id() + ", which is no fault");
+    awaitCompletion();
+    if (joined.isEmpty()) {
+      lostBefore = brokerClient.lostBrokers();
+      if (System.nanoTime() - renewNanos > 0) {
+        throw new PipelineException("it is time to renew " + id() + ", which is no fault");
+      }
     }
     List<TopicPartition> fresh = partitions.stream().filter(one -> !joined.contains(one)).toList();
     ids.settleUnseen(fresh);
@@ -164,13 +172,9 @@ public final class Transactions {
       Errors error = Retries.cause(response);
       if (error == Errors.NONE) {
         joined.addAll(fresh);
-        lastWasCommit = false;
         return;
       }
       own.coordinator().failed(error, retries);
-      if (error == Errors.CONCURRENT_TRANSACTIONS && isStuck()) {
-        changeOver(Set.of());
-      }
     }
   }
 
@@ -206,7 +210,6 @@ public final class Transactions {
             .setCommitted(true);
     Retries retries = brokerClient.retries("commit for " + id());
     askedNanos = System.nanoTime();
-    boolean mayArriveLate = false;
     while (!joined.isEmpty()) {
       AbstractResponse response =
           own.coordinator().ask(new EndTxnRequest.Builder(request, false), retries);
@@ -216,16 +219,12 @@ public final class Transactions {
         unsettled.putAll(ends);
         committedIn = Set.copyOf(ends.keySet());
         committedNanos = System.nanoTime();
-        lastWasCommit = true;
-        overdueLooks = 0;
+        isCommitting = true;
         overdueLookNanos = committedNanos + OVERDUE_NANOS;
         joined.clear();
       } else {
         own.coordinator().failed(error, retries);
       }
-    }
-    if (mayArriveLate) {
-      throw new PipelineException("Kafka answered a commit for " + id() + " only when asked again");
     }
   }
 
@@ -233,19 +232,23 @@ public final class Transactions {
   void awaitCompletion() {
     settle();
     Retries retries = brokerClient.retries("complete a commit for " + id());
-    while (isCompleting()) {
-      pauseBetweenLooks(retries);
+    while (isCommitting && isCompleting()) {
+      pauseBetweenLooks(retries, Stream.ofNullable(own.coordinator().broker()).toList());
       if (isOverdueLookDue()) {
         requireNoAbort();
-        if (isStuck()) {
-          changeOver(Set.of());
+        if (brokerClient.hasLostBesides(lostBefore)) {
+          leaveStuckId(Set.of());
         }
       }
     }
-    // It may have been stuck meanwhile, and passed over by a successor.
-    if (System.nanoTime() - askedNanos > OVERDUE_NANOS && !ids.areAllHeld(brokerClient)) {
-      throw new PipelineException("another node has taken over from " + id());
+    if (mayArriveLate) {
+      changeOver("Kafka answered a commit for " + id() + " only when asked again");
     }
+    // It may have been stuck meanwhile, and passed over by a successor.
+    if (isCommitting && System.nanoTime() - askedNanos > OVERDUE_NANOS) {
+      ids.confirmOwner();
+    }
+    isCommitting = false;
   }
 
   /** Returns once the last commit's markers are replicated wherever it has records. */
@@ -262,7 +265,7 @@ public final class Transactions {
       if (!unsettled.isEmpty()) {
         markerMillis =
             Math.min(MAX_MARKER_MILLIS, (System.nanoTime() - committedNanos) / 1_000_000);
-        pauseBetweenLooks(retries);
+        pauseBetweenLooks(retries, brokerClient.leaders(unsettled.keySet()).values());
         if (isOverdueLookDue()) {
           settleOverdue();
         }
@@ -270,11 +273,13 @@ public final class Transactions {
     }
   }
 
-  private void pauseBetweenLooks(Retries retries) {
+  private void pauseBetweenLooks(Retries retries, Collection<Node> awaited) {
     long waitedMillis = retries.requirePatience(Errors.CONCURRENT_TRANSACTIONS);
     long stepMillis = Math.max(waitedMillis, (committedNanos - askedNanos) / 1_000_000);
     long millis = Math.max(stepMillis / LOOK_PART, unsettled.size() / PARTITIONS_PER_LOOK_MILLI);
-    brokerClient.pause(Math.clamp(millis, 1, MAX_LOOK_MILLIS));
+    long pauseMillis = Math.clamp(millis, 1, MAX_LOOK_MILLIS);
+    Set.copyOf(awaited).forEach(broker -> brokerClient.waits().add(broker, pauseMillis));
+    brokerClient.pause(pauseMillis);
   }
 
   /** A look for the cause of a wait takes several requests, so it is made only now and then. */
@@ -297,8 +302,8 @@ public final class Transactions {
       return;
     }
     requireNoAbort();
-    if (isStuck()) {
-      changeOver(leftOpen());
+    if (brokerClient.hasLostBesides(lostBefore)) {
+      leaveStuckId(leftOpen());
     } else {
       brokerClient.refresh();
     }
@@ -330,22 +335,22 @@ public final class Transactions {
     }
   }
 
-  /** A commit that only waited for the dead broker's replicas completes within a few looks. */
-  private boolean isStuck() {
-    return lastWasCommit
-        && spare != null
-        && System.nanoTime() - committedNanos > OVERDUE_NANOS
-        && brokerClient.missesBroker()
-        && ++overdueLooks > STUCK_LOOKS;
+  private void leaveStuckId(Set<TransactionMarkers.Open> open) {
+    requireNoAbort();
+    markers.write(open, /* commit= */ true);
+    unsettled.clear();
+    changeOver("A commit for " + id() + " waits for a dead broker");
   }
 
-  private void changeOver(Set<TransactionMarkers.Open> open) {
-    requireNoAbort();
-    LOG.warn("A commit for {} waits for a dead broker; going on under its spare id", id());
-    open.forEach(one -> markers.write(one, true));
-    own = requireNonNull(spare);
+  private void changeOver(String why) {
+    if (spare == null) {
+      throw new PipelineException(why);
+    }
+    LOG.warn("{}; going on under its spare id", why);
+    own = spare;
     spare = null;
-    unsettled.clear();
+    isCommitting = false;
+    mayArriveLate = false;
     renewNanos = System.nanoTime() + SHORT_RUN.toNanos();
   }
 }

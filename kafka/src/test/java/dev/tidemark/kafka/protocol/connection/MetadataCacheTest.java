@@ -15,15 +15,12 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 class MetadataCacheTest {
   private static final TopicPartition PARTITION = new TopicPartition("t", 0);
-  private static final String BOOTSTRAP = "b0:9092, b1:9092,balancer:9092";
 
-  private final BrokerMonitor brokerMonitor = new BrokerMonitor(Assertions::fail);
-  private final MetadataCache map = newMap();
+  private final MetadataCache map = new MetadataCache(300_000, new LogContext());
 
   /** A fence passes over the partitions of missing topics, and so over what is open in them. */
   @Test
@@ -45,25 +42,10 @@ class MetadataCacheTest {
   }
 
   @Test
-  void aLossThatAnotherLinkHeardOfTakesTheLeaderAndLeavesTheTopic() {
-    hear(map, ledBy(1, brokers(0, 1)), 1);
-    hear(newMap(), brokers(0), 2);
-
-    assertThat(map.heedBrokerMonitor(3)).map(Node::id).containsExactly(1);
-    assertThat(map.fetch().leaderFor(PARTITION)).isNull();
-    assertThat(map.absence(PARTITION)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
-    assertThat(map.updateRequested()).isTrue();
-    assertThat(map.heedBrokerMonitor(4)).isEmpty();
-  }
-
-  @Test
   void aTopicThatWasForgottenInAnOutageIsNotMissing() {
     map.want(List.of(PARTITION));
     hear(map, ledBy(1, brokers(0, 1)), 1);
     map.bootstrap(List.of(InetSocketAddress.createUnresolved("b0", 9092)));
-    hear(newMap(), brokers(0), 2);
-
-    map.heedBrokerMonitor(3);
 
     assertThat(map.absence(PARTITION)).isEqualTo(Errors.NETWORK_EXCEPTION);
   }
@@ -75,26 +57,6 @@ class MetadataCacheTest {
     hear(map, brokers(), 2);
 
     assertThat(map.fetch().nodes()).map(Node::id).containsExactly(0);
-  }
-
-  @Test
-  void laterNewsOutranksALoss() {
-    hear(map, brokers(0, 1), 1);
-    hear(newMap(), brokers(0), 2);
-    hear(map, ledBy(1, brokers(0, 1)), 3);
-
-    assertThat(map.heedBrokerMonitor(4)).isEmpty();
-    assertThat(map.fetch().leaderFor(PARTITION).id()).isEqualTo(1);
-  }
-
-  @Test
-  void newClientsAvoidALostBrokerUntilItReturns() {
-    hear(map, brokers(0, 1), 1);
-    hear(map, brokers(0), 2);
-    assertThat(brokerMonitor.withoutLost(BOOTSTRAP)).isEqualTo("b0:9092,balancer:9092");
-    assertThat(brokerMonitor.withoutLost("b1:9092")).isEqualTo("b1:9092");
-    hear(map, brokers(0, 1), 3);
-    assertThat(brokerMonitor.withoutLost(BOOTSTRAP)).isEqualTo(BOOTSTRAP);
   }
 
   @Test
@@ -127,10 +89,6 @@ class MetadataCacheTest {
         .isTrue();
     hear(map, wide, 3);
     assertThat(map.fetch().partitionsForTopic("t")).hasSize(128);
-  }
-
-  private MetadataCache newMap() {
-    return new MetadataCache(300_000, new LogContext(), brokerMonitor);
   }
 
   private static void hear(MetadataCache listener, MetadataResponseData answer, long nowMillis) {

@@ -300,8 +300,9 @@ class MovedLeaderIT {
       Function<List<String>, Set<String>> confirm =
           names -> clients.brokerClients().use(on -> TopicMetadata.present(on, names));
       List<String> both = List.of("needs2", "needs3");
+      assertThat(confirm.apply(both)).containsAll(both);
       brokers.getLast().close();
-      Observe.await(() -> retry(() -> clients.findLivingBrokers("needs2")).brokers().size() == 2);
+      Observe.await(() -> clients.lostBrokers().contains(2));
 
       assertThat(confirm.apply(List.of("needs2"))).containsExactly("needs2");
       assertThatThrownBy(() -> confirm.apply(both)).hasMessageContaining("ask the replicas");

@@ -39,6 +39,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -160,6 +161,21 @@ class StuckTransactionIT {
     assertThatThrownBy(first::awaitCompletion).hasMessageContaining("another node");
   }
 
+  /** Its successor has fenced none of its ids, so no question about those could stop it. */
+  @Test
+  void anOwnerWhoseIdsWereBothPassedOverDoesNotGoOnWhenTheyComeFree() throws Exception {
+    var past = new ProducerFencer.Past(() -> Set.copyOf(partitions), Assertions::fail);
+    var ids = new TransactionalIds(brokerClient, id, TIMEOUT_MILLIS, past);
+    ids.confirmOwner();
+    stick(ids.main());
+    stick(ids.spare());
+    assertThat(fence().id()).isEqualTo(id + "-spare-2");
+
+    free();
+    assertThat(ids.areAllHeld(brokerClient)).isTrue();
+    assertThatThrownBy(ids::confirmOwner).hasMessageContaining("another node");
+  }
+
   @Test
   void anOwnerOfALaterIdIsFencedWhenTheEarlierOnesComeFree() throws Exception {
     var _ = stuckOwner();
@@ -220,6 +236,23 @@ class StuckTransactionIT {
       assertThatThrownBy(() -> Observe.await(() -> !log.poll(0).isEmpty()))
           .hasMessageContaining("commit for");
     }
+    commitAfterAbort(stuckId, aborted);
+  }
+
+  private void stick(ProducerEpoch one) {
+    one.coordinator()
+        .insist(
+            AddPartitionsToTxnRequest.Builder.forClient(
+                one.id(), one.producerId(), one.producerEpoch(), List.of(output)),
+            Errors.NONE,
+            brokerClient.retries("join"));
+    var batch =
+        EncodedBatch.of(Slice.utf8("aborted")).seal(one.producerId(), one.producerEpoch(), 0);
+    new Appends(brokerClient, one.id(), () -> {}).append(Map.of(output, batch));
+    commitAfterAbort(one.id(), 0b100);
+  }
+
+  private void commitAfterAbort(String stuckId, int aborted) {
     abort(stuckId, aborted);
     var coordinator = new TransactionCoordinator(brokerClient, stuckId);
     var state = coordinator.presentState();

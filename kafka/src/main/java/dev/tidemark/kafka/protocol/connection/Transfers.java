@@ -2,17 +2,12 @@ package dev.tidemark.kafka.protocol.connection;
 
 import java.io.IOException;
 import java.lang.reflect.Method;
-import java.net.InetSocketAddress;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.common.network.ChannelState;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.NetworkSend;
-import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.network.TransferableChannel;
 
@@ -24,7 +19,7 @@ import org.apache.kafka.common.network.TransferableChannel;
  * <p>The client has one way to extend a limit, which it uses for a quota's delay. That is used
  * here.
  */
-final class PatientSelector implements Selectable {
+final class Transfers {
   private final Selector selector;
   private final Object inFlight;
   private final Method extend;
@@ -37,8 +32,8 @@ final class PatientSelector implements Selectable {
     int receivedBytes;
   }
 
-  private PatientSelector(NetworkClient client) {
-    selector = (Selector) ClientFields.get(client, "selector");
+  Transfers(NetworkClient client, Selector selector) {
+    this.selector = selector;
     inFlight = ClientFields.get(client, "inFlightRequests");
     try {
       extend =
@@ -49,28 +44,22 @@ final class PatientSelector implements Selectable {
     extend.setAccessible(true);
   }
 
-  static void install(NetworkClient client) {
-    ClientFields.set(client, "selector", new PatientSelector(client));
-  }
-
-  @Override
-  public void send(NetworkSend request) {
+  /** Returns the request to send in its place. */
+  NetworkSend begin(NetworkSend request) {
     Transfer transfer = new Transfer();
     transfers.put(request.destinationId(), transfer);
-    selector.send(
-        new NetworkSend(request.destinationId(), request.send()) {
-          @Override
-          public long writeTo(TransferableChannel channel) throws IOException {
-            long bytes = super.writeTo(channel);
-            transfer.wrote |= bytes > 0;
-            return bytes;
-          }
-        });
+    return new NetworkSend(request.destinationId(), request.send()) {
+      @Override
+      public long writeTo(TransferableChannel channel) throws IOException {
+        long bytes = super.writeTo(channel);
+        transfer.wrote |= bytes > 0;
+        return bytes;
+      }
+    };
   }
 
-  @Override
-  public void poll(long timeoutMillis) throws IOException {
-    selector.poll(timeoutMillis);
+  /** Call it after each poll. */
+  void allowForProgress() {
     transfers.forEach(this::allowForProgress);
   }
 
@@ -89,71 +78,5 @@ final class PatientSelector implements Selectable {
       transfer.wrote = false;
       transfer.receivedBytes = receivedBytes;
     }
-  }
-
-  @Override
-  public void connect(String broker, InetSocketAddress address, int sendBytes, int receiveBytes)
-      throws IOException {
-    selector.connect(broker, address, sendBytes, receiveBytes);
-  }
-
-  @Override
-  public void wakeup() {
-    selector.wakeup();
-  }
-
-  @Override
-  public void close() {
-    selector.close();
-  }
-
-  @Override
-  public void close(String broker) {
-    selector.close(broker);
-  }
-
-  @Override
-  public List<NetworkSend> completedSends() {
-    return selector.completedSends();
-  }
-
-  @Override
-  public Collection<NetworkReceive> completedReceives() {
-    return selector.completedReceives();
-  }
-
-  @Override
-  public Map<String, ChannelState> disconnected() {
-    return selector.disconnected();
-  }
-
-  @Override
-  public List<String> connected() {
-    return selector.connected();
-  }
-
-  @Override
-  public void mute(String broker) {
-    selector.mute(broker);
-  }
-
-  @Override
-  public void unmute(String broker) {
-    selector.unmute(broker);
-  }
-
-  @Override
-  public void muteAll() {
-    selector.muteAll();
-  }
-
-  @Override
-  public void unmuteAll() {
-    selector.unmuteAll();
-  }
-
-  @Override
-  public boolean isChannelReady(String broker) {
-    return selector.isChannelReady(broker);
   }
 }
