@@ -38,8 +38,13 @@ public final class SpillFile implements AutoCloseable {
   public SpillFile(Path directory) {
     this.directory = directory;
     try {
-      Path path = Files.createTempFile(Files.createDirectories(directory), "tidemark-", ".spill");
-      channel = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
+      channel =
+          DiskCalls.make(() ->
+              FileChannel.open(
+                  Files.createTempFile(Files.createDirectories(directory), "tidemark-", ".spill"),
+                  READ,
+                  WRITE,
+                  DELETE_ON_CLOSE));
     } catch (IOException e) {
       throw new SpillException(directory, e);
     }
@@ -74,7 +79,10 @@ public final class SpillFile implements AutoCloseable {
   @Override
   public void close() {
     try {
-      channel.close();
+      DiskCalls.make(() -> {
+        channel.close();
+        return channel;
+      });
     } catch (IOException e) {
       throw new SpillException(directory, e);
     }
@@ -84,7 +92,8 @@ public final class SpillFile implements AutoCloseable {
     try {
       for (int at = bytes.offset(); at < bytes.end(); ) {
         int wanted = Math.min(MAX_TRANSFER_BYTES, bytes.end() - at);
-        at += channel.write(ByteBuffer.wrap(bytes.array(), at, wanted));
+        ByteBuffer part = ByteBuffer.wrap(bytes.array(), at, wanted);
+        at += DiskCalls.make(() -> channel.write(part));
       }
     } catch (IOException e) {
       throw new SpillException(directory, e);
@@ -141,7 +150,8 @@ public final class SpillFile implements AutoCloseable {
     private Slice read(int length) throws IOException {
       for (int at = 0; at < length; ) {
         int wanted = Math.min(MAX_TRANSFER_BYTES, length - at);
-        int got = channel.read(ByteBuffer.wrap(buffer, at, wanted), position + at);
+        ByteBuffer part = ByteBuffer.wrap(buffer, at, wanted);
+        int got = DiskCalls.make(() -> channel.read(part, position + part.position()));
         if (got < 0) {
           throw new EOFException("the file is shorter than what was written");
         }

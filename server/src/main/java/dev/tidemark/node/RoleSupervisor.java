@@ -1,5 +1,6 @@
 package dev.tidemark.node;
 
+import dev.tidemark.bytes.DiskCalls;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import dev.tidemark.cluster.CoordinatorState;
@@ -79,7 +80,8 @@ final class RoleSupervisor {
             config.copy().addedLagMillis());
     takeoverWarmUp = new TakeoverWarmUp(self, pipeline, budgets, config.node().spillDirectory());
     DiskHealth diskHealth =
-        new DiskHealth(config.node().spillDirectory(), Thread::startVirtualThread);
+        new DiskHealth(
+            config.node().spillDirectory(), Thread::startVirtualThread, DiskCalls::underWay);
     roleHealth = new RoleHealth(budgets, workers, gates, reading, diskHealth, pipeline);
   }
 

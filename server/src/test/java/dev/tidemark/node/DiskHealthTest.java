@@ -8,6 +8,7 @@ import dev.tidemark.source.SourceException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,12 +20,13 @@ class DiskHealthTest {
   private Path folder;
   private Throwable failure;
   private DiskHealth health;
+  private Set<Object> calls = Set.of();
 
   @BeforeEach
   void breakTheDisk(@TempDir Path directory) throws IOException {
     folder = Files.createFile(directory.resolve("spills"));
     failure = catchThrowable(() -> new SpillFile(folder).close());
-    health = new DiskHealth(folder, Runnable::run);
+    health = new DiskHealth(folder, Runnable::run, () -> calls);
   }
 
   @Test
@@ -59,8 +61,34 @@ class DiskHealthTest {
   }
 
   @Test
+  void aCallThatHangsKeepsWorkAwayUntilItHasEndedAndATrialWorks() throws IOException {
+    Files.delete(folder);
+    calls = Set.of("write");
+    for (long millis = 0; millis < 5000; millis += 200) {
+      assertThat(health.error(millis)).isNull();
+    }
+    for (long millis = 5000; millis <= 10 * MINUTE; millis += 200) {
+      assertThat(health.error(millis)).endsWith("its disk does not answer");
+    }
+
+    calls = Set.of();
+    assertThat(health.error(11 * MINUTE)).isNull();
+  }
+
+  @Test
+  void neitherABusyDiskNorAPauseOfTheProcessPassesForAHungDisk() {
+    for (long millis = 0; millis < MINUTE; millis += 200) {
+      calls = Set.of(millis / 4000);
+      assertThat(health.error(millis)).isNull();
+    }
+    calls = Set.of("write");
+    assertThat(health.error(MINUTE)).isNull();
+    assertThat(health.error(2 * MINUTE)).isNull();
+  }
+
+  @Test
   void aTrialThatHangsHoldsNothingUp() {
-    DiskHealth hanging = new DiskHealth(folder, _ -> {});
+    DiskHealth hanging = new DiskHealth(folder, _ -> {}, Set::of);
     hanging.consider(failure, 0);
     assertThat(hanging.error(2 * MINUTE)).isNotNull();
   }
