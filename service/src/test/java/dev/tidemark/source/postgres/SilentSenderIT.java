@@ -2,10 +2,12 @@ package dev.tidemark.source.postgres;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.TestDatabase.Client;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.testing.PostgresServer;
@@ -55,6 +57,20 @@ class SilentSenderIT {
 
   @Test
   void hangsUpSoonOnAConnectionThatDiedWithoutAWord() {
+    assertThat(failureAtTheDeathOf("START_REPLICATION")).hasMessageContaining("stopped answering");
+  }
+
+  @Test
+  void hangsUpSoonOnItsSecondConnectionIfThatDiedWithoutAWord() {
+    database.execute("CREATE TABLE t (id int)");
+    database.capture("t");
+    database.disconnect();
+
+    assertThat(failureAtTheDeathOf(" rights")).isInstanceOf(SourceException.class);
+  }
+
+  /** How a tail ends once the connection that has carried this text has gone silent. */
+  private Throwable failureAtTheDeathOf(String text) {
     CountDownLatch over = new CountDownLatch(1);
     AtomicBoolean dead = new AtomicBoolean();
     try (TcpProxy proxy = new TcpProxy(SERVER.port())) {
@@ -63,7 +79,7 @@ class SilentSenderIT {
         return (_, bytes, length) -> {
           if (streams.get() && dead.get()) {
             over.await();
-          } else if (new String(bytes, 0, length, ISO_8859_1).contains("START_REPLICATION")) {
+          } else if (new String(bytes, 0, length, ISO_8859_1).contains(text)) {
             streams.set(true);
           }
         };
@@ -73,8 +89,9 @@ class SilentSenderIT {
           database.closeLater(new LogRecorder(database.source(url, database.name).tail("relay")));
       dead.set(true);
 
-      assertThatThrownBy(() -> listen(log, Duration.ofSeconds(40)))
-          .hasMessageContaining("stopped answering");
+      database.execute("SELECT pg_logical_emit_message(true, 'test', '')");
+      return assertTimeoutPreemptively(
+          Duration.ofSeconds(60), () -> catchThrowable(() -> listen(log, Duration.ofSeconds(40))));
     } finally {
       over.countDown();
     }

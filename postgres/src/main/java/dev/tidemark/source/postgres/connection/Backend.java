@@ -16,6 +16,12 @@ public final class Backend {
       FROM pg_stat_get_activity(?::int)
       """;
 
+  private static final String HEARD_LATELY =
+      """
+      SELECT coalesce(state NOT LIKE 'idle%' OR state_change > clock_timestamp() - ? * interval '1 ms', true)
+      FROM pg_stat_get_activity(?::int)
+      """;
+
   private final Supplier<Database> connect;
   private final long boot;
   private final long pid;
@@ -29,9 +35,18 @@ public final class Backend {
 
   /** Throws if the server cannot be asked. */
   public boolean isAtWork() {
+    return is(AT_WORK, pid);
+  }
+
+  /** Whether it has run no query for so long, or is gone. Throws if the server cannot be asked. */
+  boolean hasBeenIdleFor(long millis) {
+    return !is(HEARD_LATELY, millis, pid);
+  }
+
+  private boolean is(String question, Object... parameters) {
     try (Database database = connect.get()) {
       database.setSilenceMillis(ANSWER_MILLIS);
-      return database.startMicros() == boot && database.test(AT_WORK, pid);
+      return database.startMicros() == boot && database.test(question, parameters);
     }
   }
 }

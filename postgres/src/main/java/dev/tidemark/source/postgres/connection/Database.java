@@ -52,6 +52,7 @@ public final class Database implements AutoCloseable {
   private final PostgresUrl url;
   private final String address;
   private @Nullable String identity;
+  private volatile @Nullable Statement awaited;
 
   private Database(Connection connection, PostgresUrl url) {
     this.connection = connection;
@@ -132,9 +133,12 @@ public final class Database implements AutoCloseable {
   public void execute(String sql) {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
+      awaited = statement;
       statement.execute(sql);
     } catch (SQLException e) {
       throw failure(e);
+    } finally {
+      awaited = null;
     }
   }
 
@@ -144,7 +148,9 @@ public final class Database implements AutoCloseable {
         statement.setObject(index + 1, parameters[index]);
       }
       List<T> results = new ArrayList<>();
+      awaited = statement;
       try (ResultSet rows = statement.executeQuery()) {
+        awaited = null;
         while (rows.next()) {
           results.add(reader.read(rows));
         }
@@ -152,7 +158,14 @@ public final class Database implements AutoCloseable {
       return results;
     } catch (SQLException e) {
       throw failure(e);
+    } finally {
+      awaited = null;
     }
+  }
+
+  /** The statement that is waiting for its answer, if one is. For any thread. */
+  Optional<Statement> awaited() {
+    return Optional.ofNullable(awaited);
   }
 
   /** For a query that gives one row. */

@@ -7,6 +7,7 @@ import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.Timeline;
 import dev.tidemark.source.gate.LogGates;
+import dev.tidemark.source.postgres.connection.AnswerWatch;
 import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
@@ -45,6 +46,7 @@ public final class PostgresTail implements LogTail {
 
   private final String server;
   private final Database beside;
+  private final AnswerWatch answerWatch;
   private final Supplier<Database> reconnect;
   private final Supplier<Database> connect;
   private final Supplier<Database> connectAtOnce;
@@ -116,6 +118,7 @@ public final class PostgresTail implements LogTail {
     gates = options.gates().inLog(boot);
 
     beside = connector.openRightsWatch();
+    answerWatch = beside.orClose(() -> new AnswerWatch(beside, connect));
     reconnect = () -> connector.reopenReplication(beside, owner);
     changedPages = new ChangedPages(beside, names);
     Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
@@ -141,6 +144,7 @@ public final class PostgresTail implements LogTail {
         beside.orClose(() ->
             new LogStream(
                 database, names, start, publications(), Notices.WARNING, connect, decoders));
+    answerWatch.start();
   }
 
   @Override
@@ -322,6 +326,7 @@ public final class PostgresTail implements LogTail {
 
   @Override
   public void close() {
+    answerWatch.close();
     rights.close();
     stream.close();
     loggedCopies.close();
