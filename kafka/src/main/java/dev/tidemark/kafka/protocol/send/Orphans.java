@@ -4,19 +4,12 @@ import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.ListTransactionsRequestData;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.ListTransactionsRequest;
-import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,16 +61,9 @@ final class Orphans {
         && !hasAnotherId(open.producerId());
   }
 
-  /** A broker lists only the ids that this user may see. */
   private boolean hasAnotherId(long producerId) {
-    var question = new ListTransactionsRequestData().setProducerIdFilters(List.of(producerId));
-    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-    brokerClient
-        .findBrokers()
-        .forEach(broker -> requests.put(broker, new ListTransactionsRequest.Builder(question)));
-    return brokerClient.call(requests).values().stream()
-        .flatMap(answer -> ((ListTransactionsResponse) answer).data().transactionStates().stream())
-        .anyMatch(listed -> !(listed.transactionalId() + "-").startsWith(firstId + "-"));
+    return ListedIds.of(brokerClient, producerId).stream()
+        .anyMatch(id -> !ListedIds.isOfShard(id, firstId));
   }
 
   private boolean beginsWithAForeignRecord(TransactionMarkers.Open open) {

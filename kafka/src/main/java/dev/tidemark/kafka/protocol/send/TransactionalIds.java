@@ -33,12 +33,20 @@ public final class TransactionalIds {
 
   private final List<ProducerFencer> fencers = new ArrayList<>();
   private final List<ProducerEpoch> held = new ArrayList<>();
+  private final BrokerClient brokerClient;
+  private final String first;
+  private final int timeoutMillis;
+  private final ProducerFencer.Past past;
   private final boolean inPairs;
   private final OwnerId ownerId;
 
   /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
   public TransactionalIds(
       BrokerClient brokerClient, String first, int timeoutMillis, ProducerFencer.Past past) {
+    this.brokerClient = brokerClient;
+    this.first = first;
+    this.timeoutMillis = timeoutMillis;
+    this.past = past;
     Orphans orphans = new Orphans(brokerClient, first, past.ownsTopic());
     Set<TransactionMarkers.Open> openBefore = orphans.openIn(past.partitions().get());
     ownerId = new OwnerId(brokerClient, first, timeoutMillis);
@@ -125,9 +133,35 @@ public final class TransactionalIds {
         .allMatch(one -> one.isIn(new TransactionCoordinator(client, one.id()).presentState()));
   }
 
-  /** Throws if one of these writers has come later than this owner's fence of its id. */
+  /**
+   * Throws if one of these writers has come later than this owner's fence of its id, or has had
+   * none.
+   */
   void requireFenced(Collection<Manifest.Producer> writers) {
     fencers.forEach(fencer -> fencer.requireAfter(writers));
+    writers.stream()
+        .filter(writer -> writer.id() >= 0)
+        .filter(writer -> fencers.stream().noneMatch(fencer -> fencer.producerId() == writer.id()))
+        .forEach(this::fenceIfLatest);
+  }
+
+  /**
+   * The sequence seems to end at an id that Kafka has forgotten, and brokers can be set to forget
+   * idle ones at any age. So a writer's id may lie beyond that end. It may have committed since
+   * this owner has read the checkpoints, which therefore starts over.
+   */
+  private void fenceIfLatest(Manifest.Producer writer) {
+    for (String id : ListedIds.of(brokerClient, writer.id())) {
+      if (ListedIds.isOfShard(id, first)
+          && new TransactionCoordinator(brokerClient, id).presentState().producerEpoch()
+              == writer.epoch()
+          && new ProducerFencer(brokerClient, id, past)
+              .raise(timeoutMillis, ownerId::take)
+              .isPresent()) {
+        throw new PipelineException(
+            "Kafka has forgotten the ids before %s, whose owner is fenced only now".formatted(id));
+      }
+    }
   }
 
   private static String name(String first, int index) {

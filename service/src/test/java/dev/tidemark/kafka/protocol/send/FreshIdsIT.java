@@ -13,6 +13,7 @@ import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
@@ -20,6 +21,7 @@ import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.local.Broker;
+import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
@@ -40,8 +42,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
@@ -181,6 +187,35 @@ class FreshIdsIT {
     assertThat(last.producerIdsAfter(producers.getFirst())).contains(last.producerId());
     assertThat(last.producerIdsAfter(producers.getLast())).contains(last.producerId()).hasSize(2);
     assertThat(last.producerIdsAfter(last.producerId())).isEmpty();
+  }
+
+  /**
+   * The ids between the first pair and this owner's are unknown, as if Kafka had forgotten them.
+   */
+  @Test
+  void anOwnerWhoseIdLiesBeyondForgottenOnesIsFencedBeforeItsSuccessorGoesOn() {
+    Map<String, Object> properties = pipeline.clientProperties();
+    properties.put("transactional.id", id + "-spare-6");
+    try (var owner =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+      byte[] claim = "claim".getBytes(UTF_8);
+      String checkpoints = new TopicNames(name).of(Topic.CHECKPOINTS);
+      Runnable commit =
+          () -> {
+            owner.beginTransaction();
+            var _ = owner.send(new ProducerRecord<>(checkpoints, 0, claim, claim));
+            owner.commitTransaction();
+          };
+      owner.initTransactions();
+      commit.run();
+
+      try (ShardLog log = pipeline.openShard(0, "successor")) {
+        assertThatThrownBy(log::recover).hasMessageContaining("forgotten the ids before");
+      }
+      open().close();
+
+      assertThatThrownBy(commit::run).isInstanceOf(KafkaException.class);
+    }
   }
 
   @Test
