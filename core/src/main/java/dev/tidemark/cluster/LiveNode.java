@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param beat null if the node is known only from a predecessor's assignment
  * @param overdue whether it has missed a beat
+ * @param reported its fitness, as far as that counts yet
  */
-record LiveNode(String id, @Nullable Beat beat, long silentMillis, boolean overdue) {
+record LiveNode(
+    String id, @Nullable Beat beat, long silentMillis, boolean overdue, Fitness reported) {
   /** A node that has not been heard yet may be using all that it is allowed. */
   private static final ReadRate UNHEARD = new ReadRate(0, true);
 
@@ -50,11 +52,11 @@ record LiveNode(String id, @Nullable Beat beat, long silentMillis, boolean overd
   }
 
   Fitness fitness() {
-    return beat == null || isOutgrown() ? Fitness.FIT : beat.vitals().fitness();
+    return isOutgrown() ? Fitness.FIT : reported;
   }
 
   boolean isOutgrown() {
-    return beat != null && beat.vitals().fitness() == Fitness.OUTGROWN;
+    return reported == Fitness.OUTGROWN;
   }
 
   /** Rises with its heap. One that has not been heard yet may have any. */

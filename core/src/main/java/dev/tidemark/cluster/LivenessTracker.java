@@ -2,6 +2,7 @@ package dev.tidemark.cluster;
 
 import dev.tidemark.cluster.ClusterMessage.Beat;
 import dev.tidemark.cluster.ClusterMessage.Phase;
+import dev.tidemark.cluster.NodeReport.Fitness;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,19 +25,34 @@ final class LivenessTracker {
   private static final long HASTY_MILLIS = 1500;
   private static final long PATIENCE_LASTS_MILLIS = 30_000;
 
+  /**
+   * All nodes lose a dead broker, and stop missing it once Kafka has given it up, but not at the
+   * same moment. So a node counts as isolated only once it has been worse off than another for so
+   * long.
+   */
+  private static final long ISOLATED_MILLIS = 1200;
+
   private final String self;
   private final RoundTripClock roundTripClock;
   private final Map<String, Entry> alive = new LinkedHashMap<>();
   private final Map<String, Entry> justExpired = new HashMap<>();
   private long lastArrivalMillis = Long.MAX_VALUE;
 
+  /** When either all nodes or none last said that they were isolated. */
+  private long alikeMillis;
+
   /** Times are on the {@link RoundTripClock}. */
   private static final class Entry {
     @Nullable Beat beat;
+    Fitness unlessIsolated = Fitness.FIT;
     long heardMillis;
     boolean busy;
     long patienceMillis;
     long patienceEndsMillis;
+
+    boolean isIsolated() {
+      return beat != null && beat.vitals().fitness() == Fitness.ISOLATED;
+    }
   }
 
   LivenessTracker(String self, long nowMillis) {
@@ -54,6 +70,9 @@ final class LivenessTracker {
     Entry entry = alive.computeIfAbsent(beat.node(), this::arrive);
     Beat previous = entry.beat;
     entry.beat = beat;
+    if (beat.vitals().fitness() != Fitness.ISOLATED) {
+      entry.unlessIsolated = beat.vitals().fitness();
+    }
     entry.heardMillis = roundTripClock.provenMillis();
     if (previous == null) {
       lastArrivalMillis = nowMillis;
@@ -110,6 +129,14 @@ final class LivenessTracker {
       }
     });
     silent.forEach(alive::remove);
+    if (alive.values().stream()
+            .filter(entry -> entry.beat != null)
+            .map(Entry::isIsolated)
+            .distinct()
+            .count()
+        < 2) {
+      alikeMillis = nowMillis;
+    }
     return silent;
   }
 
@@ -122,11 +149,14 @@ final class LivenessTracker {
   /** Every node that is not taken for dead, the most recently heard first. */
   List<LiveNode> nodes() {
     List<LiveNode> nodes = new ArrayList<>();
+    boolean isolationCounts = roundTripClock.provenMillis() - alikeMillis >= ISOLATED_MILLIS;
     alive.forEach((node, entry) -> {
       long silentMillis = roundTripClock.provenMillis() - entry.heardMillis;
       long beatMillis = entry.busy ? Membership.BUSY_BEAT_MILLIS : Membership.IDLE_BEAT_MILLIS;
       boolean overdue = silentMillis > beatMillis + 2 * RoundTripClock.INTERVAL_MILLIS;
-      nodes.add(new LiveNode(node, entry.beat, silentMillis, overdue));
+      Fitness fitness =
+          isolationCounts && entry.isIsolated() ? Fitness.ISOLATED : entry.unlessIsolated;
+      nodes.add(new LiveNode(node, entry.beat, silentMillis, overdue, fitness));
     });
     nodes.sort(Comparator.comparingLong(LiveNode::silentMillis));
     return nodes;

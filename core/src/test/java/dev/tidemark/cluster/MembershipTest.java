@@ -265,6 +265,26 @@ class MembershipTest {
   }
 
   @Test
+  void noRoleMovesWhenNodesMissADeadBrokerAndStopMissingItAMomentApart() {
+    SimulatedCluster cluster = settled(1, 3);
+    Peer cramped = cluster.add();
+    cramped.fitness = Fitness.CRAMPED;
+    cluster.run(5000);
+    Assignment before = cluster.assignment();
+
+    for (boolean isMissed : List.of(true, false)) {
+      for (Peer peer : cluster.peers) {
+        Fitness own = peer.equals(cramped) ? Fitness.CRAMPED : Fitness.FIT;
+        peer.fitness = isMissed ? Fitness.ISOLATED : own;
+        cluster.run(300);
+        assertThat(cluster.assignment()).isEqualTo(before);
+      }
+      cluster.run(3000);
+      assertThat(cluster.assignment()).isEqualTo(before);
+    }
+  }
+
+  @Test
   void crampedNodesStandByUntilNoOtherIsLeft() {
     SimulatedCluster cluster = settled(1, 1);
     Peer roomy = cluster.peers.getFirst();
