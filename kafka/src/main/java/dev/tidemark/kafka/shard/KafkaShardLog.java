@@ -121,7 +121,10 @@ public final class KafkaShardLog implements ShardLog {
               firstId,
               clients.settings().transactionTimeoutMillis(),
               new ProducerFencer.Past(
-                  this::written, () -> topics.empty(partition(Topic.CHECKPOINTS)), tables::owns));
+                  this::written,
+                  () -> topics.empty(partition(Topic.CHECKPOINTS)),
+                  tables::owns,
+                  Optional.of(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
       var upkeep = new ShardTopics(topics, tables, this::captures);
       elections = new Elections(brokerClient, partition(Topic.CHECKPOINTS));

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -19,9 +20,12 @@ final class ListedIds {
   private ListedIds() {}
 
   /** Those that Kafka still knows. Waits until every broker has answered or been given up. */
-  static List<String> of(BrokerClient brokerClient, long producerId) {
-    var question = new ListTransactionsRequestData().setProducerIdFilters(List.of(producerId));
-    Retries retries = brokerClient.retries("find the id of producer " + producerId);
+  static List<String> of(BrokerClient brokerClient, Set<Long> producerIds) {
+    if (producerIds.isEmpty()) {
+      return List.of();
+    }
+    var question = new ListTransactionsRequestData().setProducerIdFilters(List.copyOf(producerIds));
+    Retries retries = brokerClient.retries("list transactional ids");
     while (true) {
       Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
       brokerClient
@@ -44,10 +48,5 @@ final class ListedIds {
       }
       retries.failed(error);
     }
-  }
-
-  /** Whether it is one of the {@link TransactionalIds} that begin with {@code firstId}. */
-  static boolean isOfShard(String id, String firstId) {
-    return (id + "-").startsWith(firstId + "-");
   }
 }

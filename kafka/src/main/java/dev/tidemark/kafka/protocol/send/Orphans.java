@@ -62,8 +62,8 @@ final class Orphans {
   }
 
   private boolean hasAnotherId(long producerId) {
-    return ListedIds.of(brokerClient, producerId).stream()
-        .anyMatch(id -> !ListedIds.isOfShard(id, firstId));
+    return ListedIds.of(brokerClient, Set.of(producerId)).stream()
+        .anyMatch(id -> !(id + "-").startsWith(firstId + "-"));
   }
 
   private boolean beginsWithAForeignRecord(TransactionMarkers.Open open) {

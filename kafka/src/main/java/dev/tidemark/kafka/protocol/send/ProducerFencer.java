@@ -69,12 +69,16 @@ public final class ProducerFencer {
    * @param partitions gives all that they can have written to
    * @param disown makes sure, durably, that no owner will go on from their output
    * @param ownsTopic whether one of those partitions' topics is the pipeline's
+   * @param checkpoints the one of them that every owner writes to, and nobody else
    */
   public record Past(
-      Supplier<Set<TopicPartition>> partitions, Runnable disown, Predicate<String> ownsTopic) {
+      Supplier<Set<TopicPartition>> partitions,
+      Runnable disown,
+      Predicate<String> ownsTopic,
+      Optional<TopicPartition> checkpoints) {
     /** For one who is to end no {@link Orphans}. */
     public Past(Supplier<Set<TopicPartition>> partitions, Runnable disown) {
-      this(partitions, disown, _ -> false);
+      this(partitions, disown, _ -> false, Optional.empty());
     }
   }
 

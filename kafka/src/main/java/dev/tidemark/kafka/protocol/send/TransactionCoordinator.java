@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Retries;
+import dev.tidemark.merge.delivery.Manifest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -21,6 +23,8 @@ import org.apache.kafka.common.requests.DescribeTransactionsRequest;
 import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.jspecify.annotations.Nullable;
 
 /** The broker that keeps the state of one transactional id, wherever it moves. */
@@ -66,6 +70,28 @@ final class TransactionCoordinator {
       }
     }
     return brokerClient.call(broker, request);
+  }
+
+  /**
+   * Has the next producer epoch granted, and throws if it was not this one's to ask for. That is a
+   * replicated write, which a deposed coordinator cannot make.
+   *
+   * @param held {@link Manifest.Producer#NONE} to ask on no condition
+   */
+  Manifest.Producer raise(Manifest.Producer held, int timeoutMillis) {
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(id)
+            .setTransactionTimeoutMs(timeoutMillis)
+            .setProducerId(held.id())
+            .setProducerEpoch((short) held.epoch());
+    var answer =
+        insist(
+            new InitProducerIdRequest.Builder(request),
+            Errors.NONE,
+            brokerClient.retries("write for " + id));
+    var granted = ((InitProducerIdResponse) answer).data();
+    return new Manifest.Producer(granted.producerId(), granted.producerEpoch());
   }
 
   private FindCoordinatorRequest.Builder search() {

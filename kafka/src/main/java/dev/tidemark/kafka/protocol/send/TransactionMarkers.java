@@ -20,6 +20,7 @@ import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -53,8 +54,9 @@ final class TransactionMarkers {
    * What some partitions know of those that have written there.
    *
    * @param epochs the latest producer epoch of each producer id
+   * @param ids the producer ids that each partition knows
    */
-  record Producers(Set<Open> open, Map<Long, Integer> epochs) {
+  record Producers(Set<Open> open, Map<Long, Integer> epochs, Map<TopicPartition, Set<Long>> ids) {
     Set<Open> openOf(long producerId) {
       return open.stream()
           .filter(one -> one.producerId() == producerId)
@@ -84,7 +86,7 @@ final class TransactionMarkers {
 
   /** As {@link #missing}, for every producer. */
   Producers producers(Collection<TopicPartition> partitions, Consumer<TopicPartition> unseen) {
-    Producers found = new Producers(new HashSet<>(), new HashMap<>());
+    Producers found = new Producers(new HashSet<>(), new HashMap<>(), new HashMap<>());
     Set<TopicPartition> left = new HashSet<>(partitions);
     Retries retries = brokerClient.retries("look for open transactions");
     while (!left.isEmpty()) {
@@ -109,6 +111,13 @@ final class TransactionMarkers {
         } else if (result.errorCode() == Errors.NONE.code() && isStable) {
           left.remove(partition);
           found.open().addAll(all);
+          found
+              .ids()
+              .put(
+                  partition,
+                  result.activeProducers().stream()
+                      .map(ProducerState::producerId)
+                      .collect(Collectors.toSet()));
           result
               .activeProducers()
               .forEach(

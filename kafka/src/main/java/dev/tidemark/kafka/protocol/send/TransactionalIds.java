@@ -5,9 +5,12 @@ import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.merge.delivery.Manifest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
@@ -32,23 +35,18 @@ public final class TransactionalIds {
   private static final int FORMER_PAIRS = 2;
 
   private final List<ProducerFencer> fencers = new ArrayList<>();
-  private final List<ProducerEpoch> held = new ArrayList<>();
-  private final BrokerClient brokerClient;
-  private final String first;
+  private final List<ProducerEpoch> held = new CopyOnWriteArrayList<>();
   private final int timeoutMillis;
-  private final ProducerFencer.Past past;
   private final boolean inPairs;
   private final OwnerId ownerId;
 
   /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
   public TransactionalIds(
       BrokerClient brokerClient, String first, int timeoutMillis, ProducerFencer.Past past) {
-    this.brokerClient = brokerClient;
-    this.first = first;
     this.timeoutMillis = timeoutMillis;
-    this.past = past;
     Orphans orphans = new Orphans(brokerClient, first, past.ownsTopic());
-    Set<TransactionMarkers.Open> openBefore = orphans.openIn(past.partitions().get());
+    var before = new TransactionMarkers(brokerClient).producers(past.partitions().get(), _ -> {});
+    Set<Long> formerOwners = past.checkpoints().map(before.ids()::get).orElse(Set.of());
     ownerId = new OwnerId(brokerClient, first, timeoutMillis);
     OldestPair oldest = new OldestPair(brokerClient, first);
     OptionalInt from = oldest.read();
@@ -56,7 +54,9 @@ public final class TransactionalIds {
     List<ProducerFencer> stuck = new ArrayList<>();
     for (int index = 2 * from.orElse(0); ; index++) {
       var fencer = new ProducerFencer(brokerClient, name(first, index), past);
-      if ((inPairs ? endsWithPairThatNeverAborted() : held.size() >= 2) && !fencer.isKnown()) {
+      if ((inPairs ? endsWithPairThatNeverAborted() : held.size() >= 2)
+          && !fencer.isKnown()
+          && !goesOnTo(formerOwners, brokerClient, first, index)) {
         break;
       }
       fencers.add(fencer);
@@ -74,7 +74,7 @@ public final class TransactionalIds {
       throw new PipelineException("another node has taken over from " + mainId());
     }
     ownerId.hold();
-    orphans.abortRestOf(openBefore);
+    orphans.abortRestOf(before.open());
     from.ifPresent(pair -> oldest.write(pair + settledPairs()));
   }
 
@@ -122,6 +122,27 @@ public final class TransactionalIds {
     fencers.forEach(fencer -> fencer.settleUnseen(partitions));
   }
 
+  /**
+   * Gives the main id and the spare new producer epochs, under which no late request or marker can
+   * do harm. Call it between transactions. Returns false while the main id is stuck.
+   *
+   * <p>A successor that has passed over the main id has seen it stuck after its fence of the spare.
+   * So if that id is free now, and the spare can be renewed afterwards, there is none.
+   */
+  boolean renew() {
+    var state = main().coordinator().presentState();
+    if (TransactionCoordinator.isCompleting(state)) {
+      return false;
+    }
+    if (!state.transactionState().equals("CompleteCommit")) {
+      throw new PipelineException("a successor or a late request has used " + mainId());
+    }
+    for (ProducerEpoch one : List.of(main(), spare())) {
+      held.set(held.indexOf(one), one.renewed(timeoutMillis));
+    }
+    return true;
+  }
+
   /** Throws if a successor has passed over one of them. */
   void confirmOwner() {
     ownerId.confirm();
@@ -133,35 +154,24 @@ public final class TransactionalIds {
         .allMatch(one -> one.isIn(new TransactionCoordinator(client, one.id()).presentState()));
   }
 
-  /**
-   * Throws if one of these writers has come later than this owner's fence of its id, or has had
-   * none.
-   */
+  /** Throws if one of these writers has come later than this owner's fence of its id. */
   void requireFenced(Collection<Manifest.Producer> writers) {
     fencers.forEach(fencer -> fencer.requireAfter(writers));
-    writers.stream()
-        .filter(writer -> writer.id() >= 0)
-        .filter(writer -> fencers.stream().noneMatch(fencer -> fencer.producerId() == writer.id()))
-        .forEach(this::fenceIfLatest);
   }
 
   /**
-   * The sequence seems to end at an id that Kafka has forgotten, and brokers can be set to forget
-   * idle ones at any age. So a writer's id may lie beyond that end. It may have committed since
-   * this owner has read the checkpoints, which therefore starts over.
+   * Whether one of these producers has an id that comes later than all that have been fenced. The
+   * sequence seems to end at an id that Kafka has forgotten, and brokers can be set to forget idle
+   * ones at any age.
    */
-  private void fenceIfLatest(Manifest.Producer writer) {
-    for (String id : ListedIds.of(brokerClient, writer.id())) {
-      if (ListedIds.isOfShard(id, first)
-          && new TransactionCoordinator(brokerClient, id).presentState().producerEpoch()
-              == writer.epoch()
-          && new ProducerFencer(brokerClient, id, past)
-              .raise(timeoutMillis, ownerId::take)
-              .isPresent()) {
-        throw new PipelineException(
-            "Kafka has forgotten the ids before %s, whose owner is fenced only now".formatted(id));
-      }
-    }
+  private boolean goesOnTo(
+      Set<Long> producerIds, BrokerClient brokerClient, String first, int index) {
+    Set<Long> unfenced = new HashSet<>(producerIds);
+    fencers.forEach(fencer -> unfenced.remove(fencer.producerId()));
+    Pattern later = Pattern.compile(Pattern.quote(first) + "-spare-(\\d{1,9})");
+    return ListedIds.of(brokerClient, unfenced).stream()
+        .map(later::matcher)
+        .anyMatch(id -> id.matches() && Integer.parseInt(id.group(1)) >= index);
   }
 
   private static String name(String first, int index) {

@@ -25,7 +25,6 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,11 +41,9 @@ import org.slf4j.LoggerFactory;
  * ProducerFencer} writes them.
  *
  * <p>A marker on its way to a broker that dies silently blocks its transactional id for 30 s. For
- * that and for an unanswered request there is a spare id, under which the owner goes on once it has
- * seen to the markers. Without a spare it ends, and its successor passes over the blocked id. Every
- * owner fences first the main id and then the spare, and changes over only after a commit. Whoever
- * fences the main id after that commit therefore also fences the spare later than this owner did.
- * See {@link TransactionalIds}.
+ * that and for an unanswered request there is a spare id. The owner sees to the markers, goes on
+ * under the spare, and returns to the main id when that is free. If the spare is blocked too
+ * meanwhile, the owner ends, and its successor passes over both. See {@link TransactionalIds}.
  */
 public final class Transactions {
   /** A commit that takes longer than this to complete may never, or only much later. */
@@ -58,7 +55,7 @@ public final class Transactions {
    */
   static final Duration RUN = Duration.ofHours(12);
 
-  private static final Duration SHORT_RUN = Duration.ofMinutes(1);
+  private static final long RETURN_LOOK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_MARKER_MILLIS = 20;
   private static final long MAX_LOOK_MILLIS = 50;
 
@@ -80,8 +77,8 @@ public final class Transactions {
   private final TransactionalIds ids;
   private final Orphans orphans;
   private volatile ProducerEpoch own;
-  private @Nullable ProducerEpoch spare;
-  private long renewNanos;
+  private final long renewNanos;
+  private long returnLookNanos;
 
   /** Where the last commit's records end, in the partitions that may yet lose its marker. */
   private final Map<TopicPartition, Long> unsettled = new HashMap<>();
@@ -113,7 +110,6 @@ public final class Transactions {
     ids = new TransactionalIds(brokerClient, id, timeoutMillis, past);
     orphans = new Orphans(brokerClient, id, past.ownsTopic());
     own = ids.main();
-    spare = ids.spare();
   }
 
   /** It changes only between transactions. May be called from any thread. */
@@ -157,6 +153,7 @@ public final class Transactions {
       if (System.nanoTime() - renewNanos > 0) {
         throw new PipelineException("it is time to renew " + id() + ", which is no fault");
       }
+      returnToMainIdIfFree();
     }
     List<TopicPartition> fresh = partitions.stream().filter(one -> !joined.contains(one)).toList();
     ids.settleUnseen(fresh);
@@ -343,14 +340,27 @@ public final class Transactions {
   }
 
   private void changeOver(String why) {
-    if (spare == null) {
+    if (isOnSpare()) {
       throw new PipelineException(why);
     }
     LOG.warn("{}; going on under its spare id", why);
-    own = spare;
-    spare = null;
+    own = ids.spare();
     isCommitting = false;
     mayArriveLate = false;
-    renewNanos = System.nanoTime() + SHORT_RUN.toNanos();
+    returnLookNanos = System.nanoTime() + RETURN_LOOK_NANOS;
+  }
+
+  private void returnToMainIdIfFree() {
+    if (isOnSpare() && System.nanoTime() - returnLookNanos > 0) {
+      returnLookNanos = System.nanoTime() + RETURN_LOOK_NANOS;
+      if (ids.renew()) {
+        own = ids.main();
+        LOG.info("Going on under {} again", id());
+      }
+    }
+  }
+
+  private boolean isOnSpare() {
+    return !id().equals(ids.mainId());
   }
 }

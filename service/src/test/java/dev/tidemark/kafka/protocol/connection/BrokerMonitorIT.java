@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -84,7 +85,11 @@ class BrokerMonitorIT {
   @Test
   @Tag("long")
   void aWriteWhoseLeaderWaitsForAFrozenCoordinatorIsGivenUp() throws Exception {
-    clients.admin().fenceProducers(List.of("id")).all().get();
+    clients
+        .admin()
+        .fenceProducers(List.of("id"), new FenceProducersOptions().timeoutMs(60_000))
+        .all()
+        .get();
     var state = clients.admin().describeTransactions(List.of("id")).description("id").get();
     create(List.of((state.coordinatorId() + 1) % 3));
     try (BrokerClient brokerClient = clients.brokerClient("test")) {

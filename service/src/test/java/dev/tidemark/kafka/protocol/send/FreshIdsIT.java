@@ -21,7 +21,6 @@ import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.local.Broker;
-import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
@@ -209,9 +208,6 @@ class FreshIdsIT {
       owner.initTransactions();
       commit.run();
 
-      try (ShardLog log = pipeline.openShard(0, "successor")) {
-        assertThatThrownBy(log::recover).hasMessageContaining("forgotten the ids before");
-      }
       open().close();
 
       assertThatThrownBy(commit::run).isInstanceOf(KafkaException.class);

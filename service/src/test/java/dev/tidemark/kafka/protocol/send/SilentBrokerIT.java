@@ -94,6 +94,23 @@ class SilentBrokerIT {
     assertThat(committed()).containsExactly("first", "second", "third");
   }
 
+  @Test
+  @Tag("long")
+  void theOwnerReturnsToItsMainIdOnceThatIsFree() {
+    commit(owner, "second");
+    assertThat(owner.id()).isEqualTo(ID + "-spare");
+
+    Programs.signal(leader.process().pid(), "CONT");
+    List<String> values = new ArrayList<>(List.of("first", "second"));
+    Observe.await(() -> {
+      values.add("later " + values.size());
+      commit(owner, values.getLast());
+      return owner.id().equals(ID);
+    });
+
+    assertThat(committed()).isEqualTo(values);
+  }
+
   /** The owner does nothing meanwhile, as if it had frozen with the broker. */
   @Test
   void aSuccessorPassesOverTheBlockedIdAndItsOwnerCannotGoOnWhenThatComesFree() {

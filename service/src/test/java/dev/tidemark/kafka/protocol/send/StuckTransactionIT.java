@@ -177,6 +177,19 @@ class StuckTransactionIT {
   }
 
   @Test
+  void anOwnerRenewsItsIdsOnlyOnceTheMainOneIsFreeAndIfNobodyHasPassedOverThat() throws Exception {
+    var past = new ProducerFencer.Past(() -> Set.copyOf(partitions), Assertions::fail);
+    var ids = new TransactionalIds(brokerClient, id, TIMEOUT_MILLIS, past);
+    stick(ids.main());
+    assertThat(ids.renew()).isFalse();
+    Transactions successor = fence();
+
+    free();
+    assertThatThrownBy(ids::renew).hasMessageContaining("another node");
+    assertThat(successor.isCurrent(brokerClient)).isTrue();
+  }
+
+  @Test
   void anOwnerOfALaterIdIsFencedWhenTheEarlierOnesComeFree() throws Exception {
     var _ = stuckOwner();
     var _ = stuckOwner();
