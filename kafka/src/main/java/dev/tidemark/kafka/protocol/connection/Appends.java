@@ -262,7 +262,7 @@ public final class Appends {
     }
   }
 
-  private static ProduceRequest.Builder request(
+  static ProduceRequest.Builder request(
       Map<TopicPartition, MemoryRecords> batches, @Nullable String transactionalId, short acks) {
     Map<String, TopicProduceData> topics = new LinkedHashMap<>();
     batches.forEach((at, batch) ->

@@ -104,8 +104,9 @@ class BrokerMonitorIT {
 
       Programs.signal(brokers.get(state.coordinatorId()).process().pid(), "STOP");
       var answer =
-          CompletableFuture.supplyAsync(
-              () -> brokerClient.call(leader, Appends.request(Map.of(PARTITION, batch), "id")));
+          CompletableFuture.supplyAsync(() ->
+              brokerClient.call(
+                  leader, Appends.request(Map.of(PARTITION, batch), "id", (short) -1)));
 
       Observe.await(answer::isDone);
       assertThat(answer.get()).isNull();
