@@ -41,7 +41,7 @@ record Strikes(
     LongSupplier copiedBytes) {
   private static final Duration SETTLE = Duration.ofSeconds(3);
 
-  /** Long enough for a shard that went on under its spare id to start over. */
+  /** Long enough for a shard that went on under its spare id to return to its main one. */
   private static final Duration BROKER_ABSENCE = Duration.ofSeconds(60);
 
   void strike(String fault) {

@@ -206,9 +206,16 @@ public final class ProducerFencer {
         && state.transactionStartTimeMs() == stuck.transactionStartTimeMs();
   }
 
-  /** A marker that was sent to a broker which then fell silent holds the id for 30 s. */
+  /**
+   * A marker that was sent to a broker which then fell silent holds the id for 30 s, and is then
+   * sent again. So an abort is waited for: its marker could land where a later commit's is
+   * expected.
+   */
   private boolean isStuck(TransactionState state) {
-    return isStuckForGood(state) || (!mustWait && brokerClient.haveLostReplica(awaited(state)));
+    return isStuckForGood(state)
+        || (is(state, "PrepareCommit")
+            && !mustWait
+            && brokerClient.haveLostReplica(awaited(state)));
   }
 
   /**

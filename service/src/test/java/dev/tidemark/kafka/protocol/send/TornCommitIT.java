@@ -47,6 +47,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -118,10 +120,28 @@ class TornCommitIT {
   }
 
   @Test
-  void anUnansweredCommitIsAskedForAgainAndEndsItsOwner() {
-    try (ShardLog log = pipeline.openShard(0, DoomedCommits.UNHEARD)) {
+  void anUnansweredCommitIsAskedForAgainAndALateCopyOfItCommitsNothingMore() {
+    try (var log = (KafkaShardLog) pipeline.openShard(0, DoomedCommits.UNHEARD)) {
+      var coordinator = new TransactionCoordinator(brokerClient, names.transactionalId(0));
+      var first = coordinator.presentState();
       insert(log, 1);
-      commitAndFail(log, 1);
+      commit(log, 1);
+      insert(log, 2);
+      log.flush();
+      Observe.await(() -> {
+        var _ = log.poll(0);
+        return new Fetches(brokerClient, () -> {}).end(output) == 3;
+      });
+
+      var lateCopy =
+          new EndTxnRequestData()
+              .setTransactionalId(first.transactionalId())
+              .setProducerId(first.producerId())
+              .setProducerEpoch((short) first.producerEpoch())
+              .setCommitted(true);
+      var _ =
+          coordinator.ask(
+              new EndTxnRequest.Builder(lateCopy, false), brokerClient.retries("commit"));
     }
 
     takeOverAt(1);
