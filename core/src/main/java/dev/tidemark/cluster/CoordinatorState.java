@@ -24,7 +24,7 @@ public final class CoordinatorState {
   private volatile PublishingPace publishingPace = PublishingPace.NO_WRITERS;
 
   private volatile Map<String, Long> readBytesPerSecond = Map.of();
-  private volatile long tablesStepMillis = Long.MAX_VALUE;
+  private volatile long startingBytesPerSecond;
   private volatile @Nullable Headroom headroom;
   private volatile @Nullable String failover;
 
@@ -119,13 +119,13 @@ public final class CoordinatorState {
     publishingPace = pace;
   }
 
-  /** When the present pass over the tables began, or {@code Long.MAX_VALUE} between passes. */
-  public long tablesStepMillis() {
-    return tablesStepMillis;
+  /** While many tables start, the rate of reading that keeps up with them. Otherwise zero. */
+  public long startingBytesPerSecond() {
+    return startingBytesPerSecond;
   }
 
-  public void setTablesStepMillis(long millis) {
-    tablesStepMillis = millis;
+  public void setStartingBytesPerSecond(long bytesPerSecond) {
+    startingBytesPerSecond = bytesPerSecond;
   }
 
   /** How fast all readers together are reading. */

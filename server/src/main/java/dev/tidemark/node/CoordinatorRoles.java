@@ -134,20 +134,17 @@ final class CoordinatorRoles {
       return new Run(
           nowMillis -> {
             restartIfHalted(session, nowMillis);
-            coordinatorState.setTablesStepMillis(nowMillis);
-            try {
-              growth.step(session, nowMillis);
-              releases.step(nowMillis);
-              firstSight.step(nowMillis);
-              connectionSizer.step(session, nowMillis);
-              if (firstShards.allow(shards, session, nowMillis)) {
-                keeper.step(nowMillis, this::restFromPublishing);
-              }
-            } finally {
-              coordinatorState.setTablesStepMillis(Long.MAX_VALUE);
+            growth.step(session, nowMillis);
+            releases.step(nowMillis);
+            firstSight.step(nowMillis);
+            connectionSizer.step(session, nowMillis);
+            if (firstShards.allow(shards, session, nowMillis)) {
+              keeper.step(
+                  nowMillis, this::restFromPublishing, coordinatorState::setStartingBytesPerSecond);
             }
           },
           () -> {
+            coordinatorState.setStartingBytesPerSecond(0);
             topics.close();
             keeper.close();
           });

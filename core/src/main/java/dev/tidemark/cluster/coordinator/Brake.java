@@ -29,12 +29,6 @@ public final class Brake {
   private static final long LEAST_RATE = 4 << 20;
   private static final long FIRST_RATE = 8 << 20;
 
-  /**
-   * About what one of the server's cores can send. While many tables start, control periods have
-   * their strain too, and so cannot prove that a higher rate is harmless.
-   */
-  private static final long STARTING_RATE = 96 << 20;
-
   private static final long CONTROL_EVERY_MILLIS = 60_000;
   private static final int LONGEST_CONTROL_ROUNDS = 28;
   private static final long SYNC_GAP_MILLIS = 250;
@@ -86,6 +80,7 @@ public final class Brake {
   private long roundsSinceCut = Integer.MAX_VALUE;
   private int quickReturns;
   private double allowedRate = FIRST_RATE;
+  private double startingRate;
   private double peakRate;
   private double suspectRate;
   private double heldRate;
@@ -129,11 +124,13 @@ public final class Brake {
 
   /**
    * Starting thousands of tables loads the source too, and goes on through control periods, so it
-   * would pass for the source's own strain. So the rate grows only to {@link #STARTING_RATE}
-   * meanwhile, and the usual is learnt anew once that is over.
+   * would pass for the source's own strain. So the usual is learnt anew once that is over.
+   * Meanwhile the rate grows only to what keeps up with the starts, as the copy cannot end before
+   * the last of them, and any more would harm the writers for nothing.
    */
-  void makeRoom(long nowMillis) {
+  void makeRoom(long bytesPerSecond, long nowMillis) {
     if (besideWriters(nowMillis)) {
+      startingRate = Math.max(FIRST_RATE, (double) bytesPerSecond);
       strain.doubtUsual();
       startingMillis = nowMillis;
       staleMillis = nowMillis + SETTLE_MILLIS;
@@ -225,7 +222,7 @@ public final class Brake {
               : Math.min(FASTEST_GROWTH, Math.pow(++roundsSinceCut / GROWTH_ROUNDS, 2));
       double most = Math.max(FIRST_RATE, 2 * peakRate);
       if (isStarting(nowMillis)) {
-        most = Math.min(most, Math.max(allowedRate, STARTING_RATE));
+        most = Math.min(most, Math.max(allowedRate, startingRate));
       }
       allowedRate = Math.min(allowedRate * (1 + growth), most);
       if (besideWriters(nowMillis) && nowMillis - holdMillis < HOLD_MILLIS) {

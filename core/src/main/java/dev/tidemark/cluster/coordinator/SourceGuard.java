@@ -21,9 +21,6 @@ public final class SourceGuard implements AutoCloseable {
   /** A predecessor that is alive closes its connections well within this. */
   private static final long SETTLE_MILLIS = 500;
 
-  /** A pass over the tables that takes longer than this is starting many of them. */
-  private static final long STARTING_MILLIS = 3000;
-
   private final Session session;
   private final CoordinatorState coordinatorState;
   private final Strain strain;
@@ -67,8 +64,9 @@ public final class SourceGuard implements AutoCloseable {
       strain.addWorking(session.protection().yieldToWriters());
     }
     strain.addWriting(session.protection().writing());
-    if (coordinatorState.tablesStepMillis() < nowMillis - STARTING_MILLIS) {
-      brake.makeRoom(nowMillis);
+    long startingBytesPerSecond = coordinatorState.startingBytesPerSecond();
+    if (startingBytesPerSecond > 0) {
+      brake.makeRoom(startingBytesPerSecond, nowMillis);
     }
     applyBrake(nowMillis);
     coordinatorState.setPublishingPace(brake.publishingPace(nowMillis));

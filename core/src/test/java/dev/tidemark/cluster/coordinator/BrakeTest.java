@@ -71,10 +71,10 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
-  void whileTablesStartTheRateGrowsOnlyToWhatOneCoreSendsAndAfterwardsToFullSpeed() {
+  void whileTablesStartTheRateGrowsOnlyToWhatKeepsUpWithThemAndAfterwardsToFullSpeed() {
     writeMillis = _ -> 2;
     rest(10);
-    writeMillis = whileStarting(_ -> 2.5);
+    writeMillis = whileStarting(96, _ -> 2.5);
     DoubleSummaryStatistics starting = copy(30).summaryStatistics();
     assertThat(starting.getMax()).isEqualTo(96);
     assertThat(starting.getAverage()).isGreaterThan(0.6 * 96);
@@ -83,10 +83,20 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
+  void whileTablesStartSmallOnesAreReadSlowlyAndHugeOnesAtFullSpeed() {
+    writeMillis = _ -> 2;
+    rest(10);
+    writeMillis = whileStarting(1, _ -> 2);
+    assertThat(copy(20).max()).hasValue(8);
+    writeMillis = whileStarting(700_000, _ -> 2);
+    assertThat(copy(15).max()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
   void tablesThatStartDuringACopyLeaveItTheRateThatItHasReached() {
     writeMillis = _ -> 2;
     copy(30);
-    writeMillis = whileStarting(_ -> 2);
+    writeMillis = whileStarting(96, _ -> 2);
     assertThat(mean(copy(20))).isGreaterThan(0.8 * FULL);
   }
 
@@ -94,7 +104,7 @@ class BrakeTest {
   void harmThatTheCopyDoesWhileTablesStartIsFound() {
     writeMillis = _ -> 2;
     rest(10);
-    writeMillis = whileStarting(rate -> rate > 50 ? 5 : 2);
+    writeMillis = whileStarting(96, rate -> rate > 50 ? 5 : 2);
     copy(20);
     assertThat(share(copy(60), rate -> rate > 50)).isZero();
   }
@@ -132,11 +142,11 @@ class BrakeTest {
 
   @RepeatedTest(SEEDS)
   void theUsualIsLearntAnewAfterTablesHaveStartedOnlyBesideWriters() {
-    brake.makeRoom(nowMillis);
+    brake.makeRoom(96 << 20, nowMillis);
     assertThat(copy(5).min()).hasValue(FULL);
     writeMillis = _ -> 2;
     copy(60);
-    brake.makeRoom(nowMillis);
+    brake.makeRoom(96 << 20, nowMillis);
     assertThat(copy(2).min()).hasValue(1);
     assertThat(copy(5).max()).hasValue(FULL);
   }
@@ -427,9 +437,9 @@ class BrakeTest {
     assertThat(mean(copy(120))).isBetween(4.0, 16.0);
   }
 
-  private DoubleUnaryOperator whileStarting(DoubleUnaryOperator millis) {
+  private DoubleUnaryOperator whileStarting(long keepingUpRate, DoubleUnaryOperator millis) {
     return rate -> {
-      brake.makeRoom(nowMillis);
+      brake.makeRoom(keepingUpRate << 20, nowMillis);
       return millis.applyAsDouble(rate);
     };
   }

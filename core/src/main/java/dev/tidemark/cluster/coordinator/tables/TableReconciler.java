@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ public final class TableReconciler implements AutoCloseable {
    * not wait for thousands of small ones. See journal/bugs/largest-table-started-last.md.
    */
   private static final int FIRST_TABLES = 25;
+
+  /** About how many start in a second beside writers. See journal/writers-tail.md. */
+  private static final int STARTS_PER_SECOND = 100;
 
   /** A look goes through every table, so with thousands it comes less often than the steps. */
   private static final int TABLES_PER_MILLI = 4;
@@ -135,14 +139,15 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   public void step(long nowMillis) {
-    step(nowMillis, _ -> {});
+    step(nowMillis, _ -> {}, _ -> {});
   }
 
   /**
    * If there are many tables to start, it calls {@code rest} as {@link Session#capture(List,
-   * Consumer)} does.
+   * Consumer)} does. It first gives {@code starting} the bytes a second at which they are read as
+   * fast as they start. A look that finds few to start gives it zero.
    */
-  public void step(long nowMillis, Consumer<Duration> rest) {
+  public void step(long nowMillis, Consumer<Duration> rest, LongConsumer starting) {
     if (nowMillis < nextLookMillis) {
       return;
     }
@@ -196,9 +201,16 @@ public final class TableReconciler implements AutoCloseable {
     reserveEventsTopics();
     List<PendingTable> pending = pendingTables();
     pending.removeIf(table -> sight.isBehind(table.lanes()));
+    starting.accept(pending.size() > BATCH_TABLES ? startingBytesPerSecond() : 0);
     hear(inOrder(pending), binding, sight, rest, nowMillis);
     fingerprintScanner.step(included.values());
     droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
+  }
+
+  /** It goes by all tables, as the largest are the likeliest not to be due yet. */
+  private long startingBytesPerSecond() {
+    double meanBytes = included.values().stream().mapToLong(Listing::bytes).average().orElse(0);
+    return Math.max(1, (long) (meanBytes * STARTS_PER_SECOND));
   }
 
   /** The relay comes first, as it knows the parents that a table was made with. */

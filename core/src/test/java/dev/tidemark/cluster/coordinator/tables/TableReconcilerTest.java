@@ -233,7 +233,7 @@ class TableReconcilerTest {
   void onlyAStartOfManyTablesMayBeMadeToWait() {
     int[] waits = {0};
     world.create("first", 1);
-    keeper.step(nowMillis += 1000, _ -> waits[0]++);
+    keeper.step(nowMillis += 1000, _ -> waits[0]++, _ -> {});
     assertThat(waits[0]).isZero();
     settle();
 
@@ -241,7 +241,7 @@ class TableReconcilerTest {
       world.create("t" + table, table);
     }
     for (int look = 0; look < 3; look++) {
-      keeper.step(nowMillis += 1000, _ -> waits[0]++);
+      keeper.step(nowMillis += 1000, _ -> waits[0]++, _ -> {});
     }
     assertThat(waits[0]).as("between any two tables of a batch, of three").isEqualTo(597);
   }
@@ -263,6 +263,23 @@ class TableReconcilerTest {
     List<TableName> started = marks.stream().map(mark -> mark.placement().table()).toList();
     assertThat(started).hasSize(2001).doesNotHaveDuplicates();
     assertThat(started.indexOf(giant)).isLessThan(100);
+  }
+
+  @Test
+  void fromTheFirstOfManyStartsToTheLastTheBrakeIsToldTheRateThatKeepsUpWithThem() {
+    for (int table = 1; table <= 2000; table++) {
+      world.create("t" + table, table % 2 == 0 ? 1000 : 3000);
+    }
+    long[] rate = {0};
+    for (int started = 0; started < 2000; started += world.merge().size()) {
+      keeper.step(nowMillis += 1000, _ -> {}, told -> rate[0] = told);
+      assertThat(rate[0]).isEqualTo(100 * 2000);
+    }
+    settle();
+
+    world.create("late", 1000);
+    keeper.step(nowMillis += 1000, _ -> {}, told -> rate[0] = told);
+    assertThat(rate[0]).isZero();
   }
 
   @Test
