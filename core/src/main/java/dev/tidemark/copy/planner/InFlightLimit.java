@@ -6,6 +6,8 @@ import dev.tidemark.copy.task.Task;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * How many chunks of one shard's tables may be on their way at once. A high mark takes the same
@@ -18,8 +20,14 @@ import java.util.TreeMap;
  * then n times the aim over its wait are safe, and that is where the allowance moves within a
  * round. It goes by that n and not by the present allowance, of which no wait has told yet.
  *
+ * <p>A wait over the aim that slow commits explain may have the copy as its cause or not, so it
+ * leaves the allowance as it is.
+ *
  * <p>A shard's tables share one, since a table that begins behind the others' chunks would take
  * their queue for the length of the way, and add its own to it.
+ *
+ * <p>The chunks also delay shards in which they have no lane. So the allowance falls too if any
+ * shard's lag comes near the promise.
  */
 final class InFlightLimit {
   /** Fewer bytes than this are sent by resting between rounds. */
@@ -36,6 +44,14 @@ final class InFlightLimit {
   private static final double HIGHEST_AIM_MILLIS = 3400;
 
   private static final double COUNTED_LAG_MILLIS = 1000;
+
+  /** The rest of the promised 5 s is for the journal, and for the chunks that are on their way. */
+  private static final double HIGHEST_LAG_MILLIS = 3500;
+
+  /**
+   * Part of another shard's lag is its own way, so a cut in proportion would relieve too little.
+   */
+  private static final double LAG_CUT = 1.25;
 
   /** The allowance grows by this in a round, or in each second of a longer one. */
   private static final double LARGEST_FACTOR = 2;
@@ -56,6 +72,7 @@ final class InFlightLimit {
 
   private static final long LONGEST_REST_MILLIS = 16_000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(InFlightLimit.class);
   private static final int AVERAGED = 8;
   private static final long HISTORY_MILLIS = 60_000;
 
@@ -65,6 +82,9 @@ final class InFlightLimit {
 
   /** How much of the allowance has been in use, from each time on. */
   private final NavigableMap<Long, Double> used = new TreeMap<>();
+
+  /** The slowest shard's lag, from each time on. */
+  private final NavigableMap<Long, Long> lags = new TreeMap<>();
 
   private final Way way = new Way();
   private int fewest;
@@ -103,6 +123,13 @@ final class InFlightLimit {
   /** Sets how long this shard's commits take once their records are stored. */
   void setCommitMillis(long millis) {
     commitMillis = millis;
+    way.addCommit(millis, nowMillis);
+  }
+
+  /** Sets what {@link SlowestShard} has measured. */
+  void setLag(long millis) {
+    lags.put(nowMillis, millis);
+    lags.headMap(nowMillis - HISTORY_MILLIS).clear();
   }
 
   /**
@@ -151,24 +178,37 @@ final class InFlightLimit {
     double among = usedAt(readMillis);
     way.add(waitedMillis, among, among < fewest + 1);
     double longestWayMillis = HIGHEST_AIM_MILLIS - Math.min(addedLagMillis, COUNTED_LAG_MILLIS);
-    double aimMillis =
-        Math.min(way.millis(commitMillis), longestWayMillis) + share * addedLagMillis;
+    double aimMillis = Math.min(way.millis(), longestWayMillis) + share * addedLagMillis;
+    double toleratedMillis =
+        Math.max(aimMillis, Math.min(Way.mostMillis(commitMillis), HIGHEST_AIM_MILLIS));
     roundMillis =
         Math.min(
             roundMillis + (waitedMillis - roundMillis) / Math.min(way.waits(), AVERAGED),
             MOST_OVERSHOOT * aimMillis);
-    if (waitedMillis <= aimMillis) {
-      grow(waitedMillis, aimMillis, among);
-    } else if (way.waits() > fewest) {
-      // The first round may have waited for a takeover's backlog.
+    long lagMillis = lags.tailMap(readMillis).values().stream().reduce(0L, Math::max);
+    double highestLagMillis = HIGHEST_LAG_MILLIS + Math.max(0, addedLagMillis - COUNTED_LAG_MILLIS);
+    // The first round may have waited for a takeover's backlog.
+    if (waitedMillis > toleratedMillis && way.waits() > fewest) {
       // Later chunks may have lengthened its commit, so they count in part.
       double most = used.tailMap(readMillis).values().stream().reduce(among, Math::max);
       shrink(aimMillis / waitedMillis, (among + most) / 2);
+    } else if (lagMillis > highestLagMillis && chunks >= fewest) {
+      // The fewest chunks are hardly what another shard waits for, so its lag causes no rests.
+      chunks = Math.max(fewest, step(chunks, highestLagMillis / lagMillis / LAG_CUT));
+    } else if (waitedMillis <= aimMillis) {
+      grow(waitedMillis, aimMillis, among);
     }
     chunks = Math.clamp(chunks, leastBusyShare * fewest, ceiling);
     double restingRounds = Math.max(0, fewest / chunks - 1);
     restMillis =
         (long) Math.min(restingRounds * Math.min(waitedMillis, aimMillis), LONGEST_REST_MILLIS);
+    LOG.debug(
+        "a chunk among {} waited {} ms, for an aim of {} and a lag of {}; {} may be on their way",
+        (long) among,
+        (long) waitedMillis,
+        (long) aimMillis,
+        lagMillis,
+        (long) chunks);
   }
 
   private void grow(double waitedMillis, double aimMillis, double among) {

@@ -54,6 +54,7 @@ public final class Planner implements Planning {
   private final int addedLagMillis;
   private final TaskDispatcher dispatcher;
   private final UndoneMarks undone;
+  private final SlowestShard slowest = new SlowestShard();
   private final NavigableMap<String, Message.Report> inbox = new ConcurrentSkipListMap<>();
   private final UnstoredBytes mergedSmall;
   private final Map<String, Long> sequences = new HashMap<>();
@@ -113,6 +114,7 @@ public final class Planner implements Planning {
     readInbox(caughtUp);
     pace.setTime(nowMillis);
     pace.setCommitMillis(sender.commitMillis());
+    pace.setLag(slowest.millis(progress, dispatcher.shards(), pos, nowMillis));
     tables.values().forEach(table -> table.review(pos, storedPos, unwatchedMillis));
     pace.setWidth(tables.values().stream().mapToInt(TablePlan::width).max().orElse(1));
     mergedSmall.review(storedPos, nowMillis, pace);
@@ -230,12 +232,9 @@ public final class Planner implements Planning {
     // The largest table's chunk counts against the others' allowance. Otherwise a shard that is
     // down to the least allowance would have two chunks on their way instead of one.
     issue(others, smallChunks + ofLargest, scanner);
-    int unstored =
-        tables.values().stream()
-            .filter(table -> !table.small())
-            .mapToInt(TablePlan::unstored)
-            .sum();
-    pace.setUsed(smallChunks + unstored);
+    int begun =
+        tables.values().stream().filter(table -> !table.small()).mapToInt(TablePlan::begun).sum();
+    pace.setUsed(smallChunks + begun);
   }
 
   /**

@@ -60,6 +60,7 @@ final class TablePlan {
   private long mergedPos;
   private int unmerged;
   private int unstored;
+  private int begun;
 
   TablePlan(
       CopyView table,
@@ -163,6 +164,9 @@ final class TablePlan {
     undone.ask(table, issuedTasks);
     unmerged = issuedTasks.inFlight(pos);
     unstored = chunksInFlight();
+    begun =
+        unstored
+            - (int) issuedTasks.all().filter(one -> one.is(Phase.QUEUED) && !one.scans()).count();
   }
 
   private int chunksInFlight() {
@@ -179,6 +183,14 @@ final class TablePlan {
   /** Those, and the ones that waited to be stored or for another lane. */
   int unstored() {
     return unstored;
+  }
+
+  /**
+   * Those, but for the ones that wait for a reader. They load no broker, so a short wait beside
+   * them does not show that Kafka could take them too.
+   */
+  int begun() {
+    return begun;
   }
 
   boolean tiny() {

@@ -148,6 +148,42 @@ class InFlightLimitTest {
   }
 
   @Test
+  void commitsThatTheCopyHasSlowedDoNotMakeItSendMore() {
+    InFlightLimit pace = limit(DEFAULT_LAG_MILLIS);
+    pace.setCommitMillis(100);
+    for (int round = 1; round <= 4; round++) {
+      commitARound(pace, 500L * round, 500);
+    }
+    int before = pace.chunks(MOST);
+    pace.setCommitMillis(450);
+    commitARound(pace, 5_000, 2_000);
+    commitARound(pace, 7_000, 2_000);
+    assertThat(pace.chunks(MOST)).isEqualTo(before).isLessThan(MOST);
+    commitARound(pace, 10_000, 3_200);
+    assertThat(pace.chunks(MOST)).isLessThan(before);
+  }
+
+  @Test
+  void theLagOfAnotherShardCutsTheAllowanceToTheLeastAndCausesNoRest() {
+    InFlightLimit pace = limit(DEFAULT_LAG_MILLIS);
+    for (int round = 1; round <= 10; round++) {
+      commitARound(pace, 500L * round, 500);
+    }
+    assertThat(pace.chunks(MOST)).isEqualTo(MOST);
+    for (int round = 11; round <= 30; round++) {
+      pace.setTime(500L * round);
+      pace.setLag(4_500);
+      commitARound(pace, 500L * round, 500);
+      assertThat(pace.takeRestMillis()).isZero();
+    }
+    assertThat(pace.chunks(MOST)).isOne();
+    for (int round = 32; round <= 42; round++) {
+      commitARound(pace, 500L * round, 500);
+    }
+    assertThat(pace.chunks(MOST)).isEqualTo(MOST);
+  }
+
+  @Test
   void aLargerAllowanceOfLagKeepsMoreInFlight() {
     SharedKafka kafka = new SharedKafka(40, 50);
     InFlightLimit pace = kafka.add(limit(2_000));
@@ -332,6 +368,13 @@ class InFlightLimitTest {
       pace.merged(waitMillis);
     }
     return pace.chunks(MOST);
+  }
+
+  private static void commitARound(InFlightLimit pace, long nowMillis, long waitMillis) {
+    pace.setTime(nowMillis);
+    for (int left = pace.chunks(MOST); left > 0; left--) {
+      pace.merged(waitMillis);
+    }
   }
 
   private static SharedKafka manyShards() {
