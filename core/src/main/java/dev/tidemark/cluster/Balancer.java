@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * that a move costs. That pause is far longer on a cold node, so a newcomer waits until it is warm.
  *
  * <p>Loads are in thousandths of a core. Each role has a weight on top of what is measured, so idle
- * shards spread evenly and the relay's node gets fewer of them.
+ * shards spread evenly and the relay's node gets fewer of them. Of nodes that are equally light,
+ * the one on the lightest machine comes first, as a machine's nodes share its cores and its fate.
  */
 final class Balancer {
   private static final int SHARD_WEIGHT = 100;
@@ -36,6 +37,8 @@ final class Balancer {
   private int[] shardLoads = {};
   private final Set<String> served = new HashSet<>();
   private final Map<String, Integer> loads = new HashMap<>();
+  private final Map<String, String> machines = new HashMap<>();
+  private final Map<String, Integer> machineLoads = new HashMap<>();
   private String relay = NOBODY;
   private int relayLoad;
   private long nextLoadMoveMillis;
@@ -70,6 +73,10 @@ final class Balancer {
 
   int load(String node) {
     return loads.getOrDefault(node, 0);
+  }
+
+  private int machineLoad(String node) {
+    return machineLoads.getOrDefault(machines.getOrDefault(node, node), 0);
   }
 
   /**
@@ -111,6 +118,7 @@ final class Balancer {
     }
     List<LiveNode> takers = preferring(nodes, LiveNode::available);
     Collections.fill(mergers, NOBODY);
+    locate(nodes);
     addUp();
     LiveNode relayHolder =
         takers.stream()
@@ -121,7 +129,7 @@ final class Balancer {
     served.clear();
     takers.forEach(node -> served.add(node.id()));
     for (int shard = 0; shard < mergers.size(); shard++) {
-      move(shard, Collections.min(takers, Comparator.comparingInt(node -> load(node.id()))).id());
+      move(shard, lightest(takers, 0));
     }
   }
 
@@ -139,7 +147,13 @@ final class Balancer {
             });
       }
     }
+    locate(nodes);
     addUp();
+  }
+
+  private void locate(List<LiveNode> nodes) {
+    machines.clear();
+    nodes.forEach(node -> machines.put(node.id(), node.machine()));
   }
 
   private void addUp() {
@@ -149,6 +163,9 @@ final class Balancer {
     for (int shard = 0; shard < mergers.size(); shard++) {
       loads.merge(mergers.get(shard), weight(shard), Integer::sum);
     }
+    machineLoads.clear();
+    loads.forEach(
+        (node, load) -> machineLoads.merge(machines.getOrDefault(node, node), load, Integer::sum));
   }
 
   private int weight(int shard) {
@@ -184,7 +201,10 @@ final class Balancer {
     orphans.forEach(shard -> move(shard, lightest(takers)));
   }
 
-  /** Relieves the heaviest node that would still have been heavier than the taker becomes. */
+  /**
+   * Relieves the heaviest node that would still have been heavier than the taker becomes. If they
+   * would be equal, their machines decide.
+   */
   private boolean moveOne(String taker, int margin) {
     int best = -1;
     int bestFrom = 0;
@@ -193,7 +213,9 @@ final class Balancer {
       int from = load(mergers.get(shard));
       int to = load(taker) + weight(shard);
       int peak = Math.max(from - weight(shard), to);
-      if (from - to >= margin && (from > bestFrom || (from == bestFrom && peak < bestPeak))) {
+      int machineGain = machineLoad(mergers.get(shard)) - machineLoad(taker) - weight(shard);
+      boolean helps = from - to >= margin || (from >= to && machineGain >= margin);
+      if (helps && (from > bestFrom || (from == bestFrom && peak < bestPeak))) {
         best = shard;
         bestFrom = from;
         bestPeak = peak;
@@ -211,9 +233,15 @@ final class Balancer {
   }
 
   private String lightest(List<LiveNode> nodes) {
+    return lightest(nodes, COLD_WEIGHT);
+  }
+
+  private String lightest(List<LiveNode> nodes, int coldWeight) {
     return Collections.min(
             nodes,
-            Comparator.comparingInt(node -> load(node.id()) + (node.cold() ? COLD_WEIGHT : 0)))
+            Comparator.<LiveNode>comparingInt(
+                    node -> load(node.id()) + (node.cold() ? coldWeight : 0))
+                .thenComparingInt(node -> machineLoad(node.id())))
         .id();
   }
 

@@ -52,7 +52,10 @@ final class ConnectionBudget {
     return granted.containsKey(node) || cuts.containsKey(node);
   }
 
-  /** Spreads this many connections evenly, moving as few as it can, and favouring light nodes. */
+  /**
+   * Spreads this many connections evenly, moving as few as it can. It favours light nodes, and then
+   * the machines with the fewest.
+   */
   void plan(List<LiveNode> nodes, int connections, boolean sourceIsUp, ToIntFunction<String> load) {
     List<LiveNode> fit =
         nodes.stream().filter(node -> !sourceIsUp || node.reach() != Reach.LOST).toList();
@@ -62,9 +65,12 @@ final class ConnectionBudget {
     for (; total > connections; total--) {
       change(fullest(load), -1);
     }
+    Map<String, Integer> byMachine = new HashMap<>();
+    fit.forEach(node -> byMachine.merge(node.machine(), wanted(node.id()), Integer::sum));
     Comparator<LiveNode> emptiest =
         Comparator.<LiveNode>comparingInt(node -> wanted(node.id()))
-            .thenComparingInt(node -> load.applyAsInt(node.id()));
+            .thenComparingInt(node -> load.applyAsInt(node.id()))
+            .thenComparingInt(node -> byMachine.getOrDefault(node.machine(), 0));
     while (true) {
       LiveNode taker = fit.stream().filter(this::hasRoom).min(emptiest).orElse(null);
       if (taker == null) {
@@ -78,6 +84,7 @@ final class ConnectionBudget {
         return;
       }
       change(taker.id(), 1);
+      byMachine.merge(taker.machine(), 1, Integer::sum);
     }
   }
 

@@ -29,6 +29,11 @@ record LiveNode(
     return beat != null && staying() && !overdue;
   }
 
+  /** A node that has not been heard yet counts as a machine of its own. */
+  String machine() {
+    return beat == null ? id : beat.who().host();
+  }
+
   int readerSessions() {
     return beat == null ? 0 : beat.vitals().readerSessions();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.cluster.SimulatedCluster.Peer;
 import dev.tidemark.source.Source;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -61,6 +63,38 @@ class MembershipTest {
     }
     cluster.run(100_000);
     assertThat(cluster.assignment()).isEqualTo(assignment);
+  }
+
+  @RepeatedTest(10)
+  void manyNodesThatStartTogetherSpreadTheWorkOverTheirMachines(RepetitionInfo repetition) {
+    SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 0, QUOTAS);
+    for (int node = 0; node < 120; node++) {
+      cluster.add("machine " + node / 20);
+    }
+    cluster.run(6000);
+    assertThat(byMachine(cluster, cluster.assignment().mergers())).allMatch(count -> count <= 3);
+    assertThat(byMachine(cluster, cluster.assignment().readers().keySet()))
+        .allMatch(count -> count <= 2);
+  }
+
+  @RepeatedTest(10)
+  void shardsMoveToTheMachinesThatStartLater(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 20);
+    for (int node = 0; node < 60; node++) {
+      cluster.add("machine " + node / 20);
+      cluster.run(200);
+    }
+    cluster.run(6000);
+    Assignment spread = cluster.assignment();
+    assertThat(byMachine(cluster, spread.mergers())).hasSize(4).allMatch(count -> count <= 5);
+    cluster.run(100_000);
+    assertThat(cluster.assignment()).isEqualTo(spread);
+  }
+
+  private static Collection<Long> byMachine(SimulatedCluster cluster, Collection<String> nodes) {
+    return nodes.stream()
+        .collect(Collectors.groupingBy(node -> cluster.peer(node).machine, Collectors.counting()))
+        .values();
   }
 
   @RepeatedTest(20)

@@ -47,6 +47,7 @@ final class SimulatedCluster {
   /** One node, whose clock has an origin of its own. */
   final class Peer {
     final String id = Long.toHexString(random.nextLong());
+    final String machine;
     final Membership membership;
     final Map<Integer, Integer> shardLoads = new TreeMap<>();
     boolean running = true;
@@ -71,8 +72,9 @@ final class SimulatedCluster {
     private long triedMillis = -10_000;
     private boolean answered;
 
-    Peer() {
-      NodeIdentity who = new NodeIdentity(id, "host", 1, null);
+    Peer(String machine) {
+      this.machine = machine;
+      NodeIdentity who = new NodeIdentity(id, machine, 1, null);
       membership = new Membership(who, quotas, outbox::add, random, clock());
     }
 
@@ -180,7 +182,11 @@ final class SimulatedCluster {
   }
 
   Peer add() {
-    peers.add(new Peer());
+    return add("host");
+  }
+
+  Peer add(String machine) {
+    peers.add(new Peer(machine));
     return peers.getLast();
   }
 
