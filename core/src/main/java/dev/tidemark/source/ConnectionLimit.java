@@ -18,7 +18,7 @@ public record ConnectionLimit(int least, int most) {
   private static final int MOST_READERS = 160;
 
   /** The least readers serve up to this much, and twice as many serve twice as much. */
-  private static final long BYTES_OF_LEAST_READERS = 64_000_000_000L;
+  private static final long BYTES_OF_LEAST_READERS = 16_000_000_000L;
 
   /** The limit while the data's size is not known. */
   public static int least(OptionalInt configured) {

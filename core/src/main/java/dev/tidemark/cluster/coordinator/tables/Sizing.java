@@ -24,7 +24,13 @@ import java.util.stream.Collectors;
 public final class Sizing {
   private static final int LEAST_SHARDS = 8;
   public static final int MOST_SHARDS = 128;
-  private static final long BYTES_PER_SHARD = 8_000_000_000L;
+
+  /** A shard copies so much in about two minutes. */
+  private static final long BYTES_PER_SHARD = 2_000_000_000L;
+
+  /** So much data gets a shard's partitions, even if the brokers allow no more shards. */
+  private static final long BYTES_PER_PAIR_OF_PARTITIONS = 8_000_000_000L;
+
   private static final int SHARDS_OF_ANY_KAFKA = 16;
   private static final int SHARDS_PER_BROKER = 4;
 
@@ -92,7 +98,7 @@ public final class Sizing {
   static Sizing guessed(
       Config config, int shards, int tables, ToIntFunction<String> mostPartitions) {
     int ofSmallDatabase = tables > FEW_TOPICS ? SHARDS_OF_ANY_KAFKA : LEAST_SHARDS;
-    long totalBytes = shards > ofSmallDatabase ? shards * BYTES_PER_SHARD : 0;
+    long totalBytes = shards > ofSmallDatabase ? shards * BYTES_PER_PAIR_OF_PARTITIONS : 0;
     return new Sizing(config, shards, List.of(), totalBytes, mostPartitions);
   }
 
@@ -128,7 +134,8 @@ public final class Sizing {
     if (config.shardsAreSet()) {
       return config.shards();
     }
-    int fed = Math.min(shardsFor(bytes(included)), rounded(Source.readerConnections(connections)));
+    long useful = Math.ceilDiv(bytes(included), BYTES_PER_SHARD);
+    int fed = rounded(Math.min(useful, Source.readerConnections(connections)));
     int wanted = Math.max(fed, rounded(shardsForTopics(config, included, brokers)));
     return wanted <= SHARDS_OF_ANY_KAFKA
         ? wanted
@@ -145,10 +152,6 @@ public final class Sizing {
             .count();
     int count = topics > FEW_TOPICS ? brokers.getAsInt() : 1;
     return count > 1 ? (int) Math.ceilDiv(topics, TOPICS_PER_SHARD_AND_BROKER * count) : 0;
-  }
-
-  private static int shardsFor(long bytes) {
-    return rounded(Math.ceilDiv(bytes, BYTES_PER_SHARD));
   }
 
   private static int rounded(long shards) {
@@ -201,7 +204,8 @@ public final class Sizing {
 
   private int share(long bytes) {
     long total = Math.max(1, Math.max(totalBytes, bytes));
-    int busy = BUSY_PARTITIONS_PER_SHARD * Math.clamp(shards, shardsFor(total), MOST_SHARDS);
+    int pairs = rounded(Math.ceilDiv(total, BYTES_PER_PAIR_OF_PARTITIONS));
+    int busy = BUSY_PARTITIONS_PER_SHARD * Math.clamp(shards, pairs, MOST_SHARDS);
     long due = (long) Math.ceil((double) busy * bytes / total);
     int lanes = Math.clamp(Math.min(due, bytes / LEAST_PARTITION_BYTES), 1, busy);
     // The shard with the most lanes sets the pace, so all get as many.

@@ -22,7 +22,7 @@ class SizingTest {
   private static final TableName ROOT = new TableName("public", "root");
 
   @ParameterizedTest
-  @CsvSource({"0, 8", "60, 8", "100, 16", "400, 64", "30000, 128"})
+  @CsvSource({"0, 8", "16, 8", "25, 16", "49, 32", "100, 64", "400, 128", "30000, 128"})
   void shardsFollowTheDatabaseUnlessTheyAreSet(long gigabytes, int shards) {
     List<Listing> tables = List.of(table("t", gigabytes * GB));
 
@@ -43,9 +43,9 @@ class SizingTest {
   @ParameterizedTest
   @CsvSource({
     "0, 1000, 16",
-    "64, 1000, 16",
-    "65, 1000, 26",
-    "400, 1000, 86",
+    "16, 1000, 16",
+    "17, 1000, 26",
+    "100, 1000, 86",
     "30000, 1000, 166",
     "400, 40, 40",
     "400, 3, 16"
