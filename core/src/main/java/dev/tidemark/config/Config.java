@@ -238,7 +238,7 @@ public record Config(
   /** The events topic that a table with this placement is to ask the catalog for. */
   public Optional<EventsTopic> events(Placement table, List<TableName> parents) {
     return eventsTopics.areWanted()
-        ? eventsTopics.of(table, parents, table(table.table()).format())
+        ? eventsTopics.of(table, parents, table(table.table()).format(), topics())
         : Optional.empty();
   }
 

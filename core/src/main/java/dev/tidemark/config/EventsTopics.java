@@ -87,8 +87,10 @@ public final class EventsTopics {
    * The topic to ask the catalog for, which adds a suffix if it is taken.
    *
    * @param own the format of the table's own topic
+   * @param ownNaming what names that topic
    */
-  Optional<EventsTopic> of(Placement table, List<TableName> parents, Format own) {
+  Optional<EventsTopic> of(
+      Placement table, List<TableName> parents, Format own, TopicNaming ownNaming) {
     if (!wanted.of(table.table(), parents).orElse(wantedByAll)) {
       return Optional.empty();
     }
@@ -99,6 +101,10 @@ public final class EventsTopics {
             .orElse(own == Format.DEBEZIUM ? own : Format.JSON);
     boolean debezium = format == Format.DEBEZIUM;
     Placement place = place(table, parents);
+    boolean ofRoot =
+        debezium
+            && place.shared()
+            && (isNamed(table, parents) ? naming : ownNaming).isFamilyTopic(table.table(), parents);
     return Optional.of(
         new EventsTopic(
             place.topic(),
@@ -108,7 +114,8 @@ public final class EventsTopics {
             debezium && output.tombstones(),
             debezium && output.decimalStrings(),
             debezium ? pipeline : null,
-            areAllThereIs(table.table(), parents)));
+            areAllThereIs(table.table(), parents),
+            ofRoot));
   }
 
   /** The record, asking for this topic for the first lane of one of its placements. */
@@ -141,8 +148,12 @@ public final class EventsTopics {
             .isPresent();
   }
 
+  private boolean isNamed(Placement table, List<TableName> parents) {
+    return namesAll || naming.templates().of(table.table(), parents).isPresent();
+  }
+
   private Placement place(Placement table, List<TableName> parents) {
-    if (!namesAll && naming.templates().of(table.table(), parents).isEmpty()) {
+    if (!isNamed(table, parents)) {
       String topic = table.topic() + ".events";
       return table.withTopic(
           TopicTemplate.isUsable(pipeline, topic)

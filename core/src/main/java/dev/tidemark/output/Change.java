@@ -48,7 +48,7 @@ public record Change(
     return new Change(seq, pos, null, null, 0, 0, null, null, null, 0, alteration);
   }
 
-  /** Why a record that is no business event exists. */
+  /** Why a record exists that is no business event of its topic. */
   @SuppressWarnings("ImmutableEnumChecker")
   public enum Origin {
     BOUNDARY,
@@ -60,7 +60,11 @@ public record Change(
     /** Takes back the rows of a table that is copied again, here or elsewhere. */
     RECOPY,
     /** Only in records of 0.7.0, where it marks a pair that adds a row and takes it away. */
-    PASSING;
+    PASSING,
+    /**
+     * An event in the debezium topic of a root that its table has left, and is about to move from.
+     */
+    DETACHED;
 
     private static final Origin[] ALL = values();
 

@@ -39,7 +39,10 @@ public record Delivery(
 
   /** Empty unless it is a gap record. In json its value must say what its headers do. */
   Optional<Received> gap() {
-    if (!isInEventsTopic() || record.headers().lastHeader("gap_from") == null) {
+    // A detached partition's event has those headers too, and a key.
+    if (!isInEventsTopic()
+        || record.headers().lastHeader("gap_from") == null
+        || record.key() != null) {
       return Optional.empty();
     }
     long from = Long.parseLong(header(record, "gap_from"));

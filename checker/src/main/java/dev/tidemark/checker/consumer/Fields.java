@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A record's fields as any format names them, and the rules that tie them together. */
 final class Fields {
-  private static final Set<String> OTHER_ORIGINS = Set.of("boundary", "repair");
+  private static final Set<String> OTHER_ORIGINS = Set.of("boundary", "repair", "detached");
 
   long seq;
   long pos;
@@ -43,7 +43,10 @@ final class Fields {
         origin == null || emptying != Emptying.NONE || OTHER_ORIGINS.contains(origin),
         "its origin is unknown");
     Malformed.unless(emptying == Emptying.NONE || !hasAfter, "it empties a lane, and adds a row");
-    boolean business = origin == null && !op.equals("read") && (hasBefore || hasAfter);
+    boolean business =
+        (origin == null || origin.equals("detached"))
+            && !op.equals("read")
+            && (hasBefore || hasAfter);
     Malformed.unless(!business || (txid != 0 && commitMicros != 0), "it lacks txid or ts");
     long commit = business ? RowIdentity.commit(txid, commitMicros) : 0;
     Digest digest = after.digest().plus(before.digest(), -1);

@@ -52,7 +52,8 @@ public record Debt(
     EventsWriter.Saved events =
         capture.events() == null || index != 0
             ? null
-            : new EventsWriter.Saved(null, false, new EventsWriter.Lost(capture, base), null);
+            : new EventsWriter.Saved(
+                null, false, new EventsWriter.Lost(capture, base), null, null, 0);
     if (isOnlyAGap()) {
       return SavedLane.blank(capture.placement(), index, LaneOutput.Saved.NEW, events);
     }

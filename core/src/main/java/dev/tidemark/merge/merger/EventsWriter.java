@@ -4,12 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Redirect;
+import dev.tidemark.model.table.SinkKey;
+import dev.tidemark.output.Change;
 import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +32,16 @@ final class EventsWriter {
   /**
    * @param handedOver whether its table has moved, and another lane writes the events
    * @param awaited its parents' topic, which lacks its events until it has moved
+   * @param formerKey that of its events' Kafka keys, while its table has no primary key
+   * @param formerRoot the relation under which its table got the topic, if it has other parents now
    */
   record Saved(
       @Nullable Owed owed,
       boolean handedOver,
       @Nullable Lost lost,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventsTopic awaited) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventsTopic awaited,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey formerKey,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long formerRoot) {}
 
   /**
    * A table whose history was lost. It may be gone before a start brings its events topic.
@@ -53,12 +62,19 @@ final class EventsWriter {
     }
   }
 
+  private static final Saved NOTHING = new Saved(null, false, null, null, null, 0);
+
   private final LaneState lane;
   private final HeldRecord held;
   private @Nullable Owed owed;
   private boolean isHandedOver;
   private @Nullable Lost lost;
   private @Nullable EventsTopic awaited;
+  private @Nullable SinkKey formerKey;
+  private long formerRoot;
+
+  /** Whether its latest event has gone out before it was known to be the transaction's last. */
+  private boolean lacksAnEnd;
 
   /** Whether the lane's events have become {@link Events.Missing} in the present transaction. */
   private boolean hasStopped;
@@ -69,14 +85,36 @@ final class EventsWriter {
     isHandedOver = saved != null && saved.handedOver();
     lost = saved == null ? null : saved.lost();
     awaited = saved == null ? null : saved.awaited();
+    formerKey = saved == null ? null : saved.formerKey();
+    formerRoot = saved == null ? 0 : saved.formerRoot();
     held = new HeldRecord((to, change, ending) -> lane.shard.output.event(to, change, ending));
   }
 
   /** Null if there is nothing to save. */
   @Nullable Saved save() {
-    return owed == null && !isHandedOver && lost == null && awaited == null
-        ? null
-        : new Saved(owed, isHandedOver, lost, awaited);
+    Saved saved = new Saved(owed, isHandedOver, lost, awaited, formerKey, formerRoot);
+    return saved.equals(NOTHING) ? null : saved;
+  }
+
+  /**
+   * What the events of the lane's next table are encoded by. A sink that goes by key stops for good
+   * at a record with none, so they keep their Kafka keys for as long as those columns last.
+   */
+  Capture encoding(EventsTopic topic, Capture next) {
+    Capture events = topic.capture(next);
+    if (lane.hasTable()) {
+      Lane last = lane.table().events();
+      formerKey =
+          last != null
+                  && next.shape().key().isEmpty()
+                  && EventsTopic.areSame(topic, lane.eventsTopic())
+              ? last.capture().sinkKey().orElse(formerKey)
+              : null;
+    }
+    return Optional.ofNullable(formerKey)
+        .flatMap(key -> key.in(next.shape()))
+        .map(keyed -> events.with(keyed, List.of()))
+        .orElse(events);
   }
 
   boolean hasTopic() {
@@ -97,7 +135,46 @@ final class EventsWriter {
       await(parents.events());
     } else {
       goTo(parents.events());
+      formerRoot = 0;
     }
+  }
+
+  /**
+   * Call before the lane's table has the parents that DDL has given it, and any {@link #redirect}.
+   */
+  void noteOtherParents() {
+    formerRoot = formerRoot == 0 && isInTopicOfRoot() ? root() : formerRoot;
+  }
+
+  /** A mark brings the topic that its table's present parents give it. */
+  void noteStart() {
+    formerRoot = 0;
+  }
+
+  /** Whether a sink of this root's topic may have rows of its table. */
+  boolean feeds(String topic) {
+    return lane.writesEvents()
+        && topic.equals(requireNonNull(lane.eventsTopic()).topic())
+        && !(lane.events() instanceof Events.Vacant)
+        && !(lane.work() instanceof Work.Retired)
+        && !isDetached();
+  }
+
+  private boolean isInTopicOfRoot() {
+    Lane to = lane.table().events();
+    return to != null
+        && requireNonNull(lane.eventsTopic()).ofRoot()
+        && !to.capture().shape().key().isEmpty();
+  }
+
+  /** Whether it still writes to the topic of a root that its table has left. */
+  private boolean isDetached() {
+    return formerRoot != 0 && formerRoot != root() && isInTopicOfRoot();
+  }
+
+  private long root() {
+    Attachment leaf = lane.table().capture().shape().attachment();
+    return leaf == null ? 0 : leaf.root();
   }
 
   void await(@Nullable EventsTopic topic) {
@@ -125,6 +202,34 @@ final class EventsWriter {
     lane.redirectEvents(topic == null ? null : topic.withOnly(!lane.table().capture().isCopied()));
   }
 
+  void truncate() {
+    if (isDetached()) {
+      truncateAsAGap();
+    } else if (isInTopicOfRoot()) {
+      lane.shard.rootEvents.truncate(lane);
+    } else {
+      change(null, null);
+    }
+  }
+
+  /** Unless every partition is empty, a sink cannot be told which rows to delete. */
+  void truncateInRoot(boolean isWhole) {
+    if (isWhole) {
+      change(null, null);
+    } else {
+      truncateAsAGap();
+      lane.gaps.announce(lane.shard.pos() - 1, lane.shard.pos());
+      lane.shard.mustSave = true;
+    }
+  }
+
+  private void truncateAsAGap() {
+    Lane to = requireNonNull(lane.table().events());
+    long pos = lane.shard.pos();
+    pay(to);
+    hold(to, new EventsGap(lane.output.emitter.takeEarly(), pos, pos - 1, pos, true));
+  }
+
   /** With neither image it is a truncate. */
   void change(@Nullable Slice before, @Nullable Slice after) {
     Lane to = requireNonNull(lane.table().events());
@@ -133,9 +238,19 @@ final class EventsWriter {
       change(null, after);
       return;
     }
+    if (isInTopicOfRoot()) {
+      lane.shard.rootEvents.makeWayFor(lane);
+    }
     pay(to);
     lane.shard.writtenEvents++;
-    held.hold(lane.shard.stamp(to), lane.output.emitter.earlyChange(before, after));
+    lacksAnEnd = false;
+    Change.Origin origin = isDetached() ? Change.Origin.DETACHED : null;
+    held.hold(lane.shard.stamp(to), lane.output.emitter.earlyChange(before, after, origin));
+  }
+
+  /** Another partition's event must follow its latest, so that cannot wait for the commit. */
+  void releaseEarly() {
+    lacksAnEnd |= held.release(RecordFlags.MORE);
   }
 
   /** The record waits, as the rest of this transaction can change the lane's topic and its seq. */
@@ -185,7 +300,12 @@ final class EventsWriter {
     if (hasStopped && lane.writesEvents() && lane.events() instanceof Events.Missing missing) {
       owe(missing.to(), lane.shard.pos());
     }
+    if (lacksAnEnd) {
+      // An empty gap ends the table's part of the transaction.
+      owe(lane.shard.pos(), lane.shard.pos());
+    }
     hasStopped = false;
+    lacksAnEnd = false;
     // Until the lane has a table, nothing says whether that will have an events topic.
     if (owed != null && lane.hasTable()) {
       Lane to = lane.table().events();
@@ -229,10 +349,13 @@ final class EventsWriter {
     if (owed.lost) {
       lane.output.emitter.skipEarlyStrays();
     }
-    ShardContext shard = lane.shard;
-    Lane present = shard.stamp(to);
-    EventsGap gap = new EventsGap(lane.output.emitter.takeEarly(), shard.pos(), owed.from, owed.to);
-    held.hold(ending -> shard.output.gap(present, gap, ending));
+    hold(to, new EventsGap(lane.output.emitter.takeEarly(), lane.shard.pos(), owed.from, owed.to));
     owed = null;
+  }
+
+  private void hold(Lane to, EventsGap gap) {
+    Lane present = lane.shard.stamp(to);
+    held.hold(ending -> lane.shard.output.gap(present, gap, ending));
+    lacksAnEnd = false;
   }
 }

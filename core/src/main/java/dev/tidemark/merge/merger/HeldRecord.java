@@ -66,10 +66,14 @@ final class HeldRecord {
     held = null;
   }
 
-  void release(RecordFlags ending) {
-    if (held != null) {
-      held.accept(ending);
-      held = null;
+  /** Returns whether it held one. */
+  boolean release(RecordFlags ending) {
+    if (held == null) {
+      return false;
     }
+
+    held.accept(ending);
+    held = null;
+    return true;
   }
 }

@@ -92,13 +92,14 @@ final class LaneEmitter {
   }
 
   void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
-    Change change = earlyChange(before, after);
+    Change change = earlyChange(before, after, null);
     shard.output.early(shard.stamp(lane), numbered(lane, change.following(seq)));
   }
 
   /** A change of the present transaction with the next early seq. */
-  Change earlyChange(@Nullable Slice before, @Nullable Slice after) {
-    return inTransaction(takeEarly(), before, after, null);
+  Change earlyChange(
+      @Nullable Slice before, @Nullable Slice after, Change.@Nullable Origin origin) {
+    return inTransaction(takeEarly(), before, after, origin);
   }
 
   long takeEarly() {

@@ -300,6 +300,7 @@ final class LaneState {
     }
     note(how);
     announceOtherEvents(capture.events());
+    eventsWriter.noteStart();
     dropCopies();
     setTable(capture);
     watch = null;
@@ -384,7 +385,8 @@ final class LaneState {
   /** A copy under way carries on, with its covered part and windows. */
   void setTable(Capture capture) {
     EventsTopic topic = capture.events();
-    Lane history = topic == null || index != 0 ? null : new Lane(topic.capture(capture), 0);
+    Lane history =
+        topic == null || index != 0 ? null : new Lane(eventsWriter.encoding(topic, capture), 0);
     table = new Table(capture, new Lane(capture, index), history, capture.hasher());
     copy = copy == null ? null : copy.reshaped(capture);
   }

@@ -151,6 +151,13 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void accept(Entry entry) {
     merging = entry;
     shard.entry = entry.number();
+    if (!(entry instanceof Entry.Truncate || entry instanceof Entry.Begin)) {
+      shard.rootEvents.endTruncates(lanes);
+    }
+    if (entry instanceof Entry.Altered || entry instanceof Entry.Marked) {
+      shard.rootEvents.fence();
+    }
+
     switch (entry) {
       case Entry.Begin begin -> {
         shard.transaction = begin;
@@ -538,6 +545,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   }
 
   private void release() {
+    shard.rootEvents.endTruncates(lanes);
+    shard.rootEvents.endTransaction();
     for (LaneState lane : shard.touched) {
       lane.output.emitter.release(LaneMerger.ending(lane));
       lane.eventsWriter.release();

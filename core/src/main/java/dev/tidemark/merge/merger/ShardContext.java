@@ -29,6 +29,7 @@ final class ShardContext {
   final List<LaneState> touched = new ArrayList<>();
 
   final TableEvents events = new TableEvents(this);
+  final RootEvents rootEvents = new RootEvents();
 
   Output output;
 

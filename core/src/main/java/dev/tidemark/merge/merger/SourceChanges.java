@@ -35,7 +35,7 @@ final class SourceChanges {
       return;
     }
     if (lane.writesEvents()) {
-      lane.eventsWriter.change(null, null);
+      lane.eventsWriter.truncate();
     }
     lane.holdIfUnconfirmed(relation);
     if (!mayPassTruncateOn(lane, relation)) {
@@ -156,6 +156,7 @@ final class SourceChanges {
     if (altered.now() instanceof Description.Usable(Shape now)
         && !now.parents().equals(lane.table().capture().shape().parents())) {
       lane.eventsWriter.leaveAwaited(true);
+      lane.eventsWriter.noteOtherParents();
       altered.redirects().stream()
           .filter(redirect -> redirect.version() == lane.placement.version())
           .forEach(lane.eventsWriter::redirect);

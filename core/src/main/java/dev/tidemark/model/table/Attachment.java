@@ -34,6 +34,10 @@ public record Attachment(
     return new Attachment(root, stamp, catchAll, keyed, names);
   }
 
+  Attachment withKeyed(boolean isKeyed) {
+    return new Attachment(root, stamp, catchAll, isKeyed, parents);
+  }
+
   /** Whether it is as it {@code was}, but for its root having lost the primary key. */
   public boolean lacksOnlyTheKeyOf(Attachment was) {
     return !keyed && was.equals(new Attachment(root, stamp, catchAll, true));

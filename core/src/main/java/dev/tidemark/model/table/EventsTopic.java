@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param shared whether the topic holds many tables, in one partition per shard
  * @param pipeline the name that debezium records give; null in json
  * @param only whether the table is never read, and gets no topic of its own
+ * @param ofRoot whether it is in debezium and the table has it as a partition, so that a sink takes
+ *     the events of all partitions for those of one table
  */
 public record EventsTopic(
     String topic,
@@ -19,7 +21,22 @@ public record EventsTopic(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tombstones,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean only) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean only,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ofRoot) {
+
+  /** For any but a root's topic in debezium. */
+  public EventsTopic(
+      String topic,
+      boolean shared,
+      Format format,
+      boolean debeziumSchemas,
+      boolean tombstones,
+      boolean decimalStrings,
+      @Nullable String pipeline,
+      boolean only) {
+    this(topic, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline, only, false);
+  }
+
   /** Whether events go on in one topic, or in none both times. Its format may differ. */
   public static boolean areSame(@Nullable EventsTopic one, @Nullable EventsTopic other) {
     return one == null ? other == null : other != null && one.topic.equals(other.topic);
@@ -27,7 +44,7 @@ public record EventsTopic(
 
   public EventsTopic withTopic(String other) {
     return new EventsTopic(
-        other, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline, only);
+        other, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline, only, ofRoot);
   }
 
   /** For a table that has its own topic too. */
@@ -37,7 +54,15 @@ public record EventsTopic(
 
   public EventsTopic withOnly(boolean isOnly) {
     return new EventsTopic(
-        topic, shared, format, debeziumSchemas, tombstones, decimalStrings, pipeline, isOnly);
+        topic,
+        shared,
+        format,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        pipeline,
+        isOnly,
+        ofRoot);
   }
 
   /** As if the events were a table with one lane, in the shard of this table's first. */
@@ -66,7 +91,7 @@ public record EventsTopic(
     // A family's leaves can hold equal keys here just as in their own topic.
     return new Capture(
         table.shape(),
-        own.family() ? place.inFamily(place.shards(), null) : place,
+        own.family() || ofRoot ? place.inFamily(place.shards(), null) : place,
         settings,
         List.of());
   }

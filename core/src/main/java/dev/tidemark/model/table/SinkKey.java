@@ -24,9 +24,12 @@ public record SinkKey(
     return Optional.of(new SinkKey(columns, leaf != null && !leaf.keyed()));
   }
 
-  /** The shape with these columns as its key. Empty if it lacks one. */
+  /** The shape under which a table has such Kafka keys. Empty if it lacks one of the columns. */
   public Optional<Shape> in(Shape shape) {
     List<Integer> places = columns.stream().map(shape.names()::indexOf).toList();
-    return places.contains(-1) ? Optional.empty() : Optional.of(shape.withKey(places));
+    Attachment leaf = shape.attachment();
+    return Optional.of(shape.withKey(places))
+        .filter(_ -> !places.contains(-1))
+        .map(keyed -> leaf == null ? keyed : keyed.withAttachment(leaf.withKeyed(!qualified)));
   }
 }

@@ -13,6 +13,7 @@ import dev.tidemark.output.Cells;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.CopiedRows;
+import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
@@ -385,6 +386,9 @@ public final class DebeziumCodec implements Codec {
       if (otherKey != null) {
         // Kafka Connect reads headers with a converter of their own, which knows no schemas.
         sink.header(keyHeader, bareKey(otherKey));
+      }
+      if (outputRow.origin() == Change.Origin.DETACHED) {
+        EventsGap.writeHeaders(outputRow.pos() - 1, outputRow.pos(), sink);
       }
       sink.header(PART, part++);
       sink.finish(outputRow.seq(), outputRow.pos());

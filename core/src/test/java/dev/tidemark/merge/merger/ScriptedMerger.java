@@ -47,6 +47,7 @@ public final class ScriptedMerger extends MutedOutput {
   public final List<String> events = new ArrayList<>();
 
   public final List<Lane> eventLanes = new ArrayList<>();
+  public final List<Change.Origin> eventOrigins = new ArrayList<>();
 
   Merger merger;
   long pos;
@@ -189,6 +190,7 @@ public final class ScriptedMerger extends MutedOutput {
   public void event(Lane lane, Change change, RecordFlags ending) {
     events.add(Op.of(change) + " " + change.seq());
     eventLanes.add(lane);
+    eventOrigins.add(change.origin());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.TopicNaming;
 import dev.tidemark.config.TopicTemplate;
+import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -11,6 +12,7 @@ import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Description;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,6 +47,9 @@ public final class Families {
 
   /** The sections that would put a table which is no partition into a family's topic. */
   private final Set<Reservation> reserved = new HashSet<>();
+
+  /** For each root's events topic that has been asked about, the shard that writes it. */
+  private final Map<String, Integer> eventsShards = new HashMap<>();
 
   private record Reservation(String topic, String section, TableName root) {}
 
@@ -103,7 +108,7 @@ public final class Families {
     TopicNaming topics = config.topics();
     Placement meant = withAllLanes(chosen, lanes -> topics.place(table, parents, lanes));
     if (!parents.isEmpty()) {
-      return besideSiblings(table, parents).orElseGet(() -> fit(meant));
+      return besideSiblings(table, parents).orElseGet(() -> besideEventsOfRoot(fit(meant)));
     }
     if (shutsOut(meant)) {
       return withAllLanes(chosen, lanes -> topics.aside(table, lanes));
@@ -129,6 +134,36 @@ public final class Families {
               ? leaf.inFamily(other.shards(), other.laneKey())
               : leaf.with(other.tie());
         });
+  }
+
+  /**
+   * A key can pass between the partitions that share a debezium events topic too. Each first lane
+   * writes to its shard's partition of that, so those lanes get one shard.
+   */
+  private Placement besideEventsOfRoot(Placement leaf) {
+    EventsTopic events = config.events(leaf, leaf.parents()).orElse(null);
+    if (leaf.family() || events == null || !events.ofRoot()) {
+      return leaf;
+    }
+
+    int home = eventsShards.computeIfAbsent(events.topic(), this::shardOfEvents);
+    List<Integer> lanes = new ArrayList<>(leaf.shards());
+    Collections.swap(lanes, 0, Math.max(0, lanes.indexOf(home)));
+    lanes.set(0, home);
+    return new Placement(
+            leaf.table(), leaf.topic(), leaf.shared(), List.copyOf(lanes), leaf.parents())
+        .with(leaf.tie());
+  }
+
+  private int shardOfEvents(String topic) {
+    return records.stream()
+        .filter(record -> !record.placement().parents().isEmpty())
+        .flatMap(record -> record.eventsTopics().stream())
+        .filter(known -> TopicTemplate.standsFor(known.topic(), topic))
+        .map(Placement::shards)
+        .findFirst()
+        .orElseGet(() -> ShardChooser.byName(topic, 1, shards))
+        .getFirst();
   }
 
   /** For a table that gets other lanes in the topic that it has. */
