@@ -17,6 +17,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Change;
 import dev.tidemark.output.EventsGap;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
@@ -72,6 +73,9 @@ final class FamilyOracle implements Judge {
   private final Map<Event, List<Database.Half>> events = new HashMap<>();
   private final Map<TableName, Set<LaneProgress.Gap>> gaps = new TreeMap<>();
   private final Map<TableName, Set<LaneProgress.Gap>> gapRecords = new TreeMap<>();
+
+  /** By table, the positions of its truncates that a root's events topic has as gap records. */
+  private final Map<TableName, Set<Long>> truncateGaps = new TreeMap<>();
 
   /** For a format with truncates, or rows with no key, which consumers keep apart by table. */
   private final Map<Run, Map<Slice, Held>> mirrors = new HashMap<>();
@@ -157,7 +161,10 @@ final class FamilyOracle implements Judge {
       gapRecords
           .computeIfAbsent(sent.id().table(), _ -> new HashSet<>())
           .add(new LaneProgress.Gap(gap.from(), gap.to()));
-    } else if (row.origin() == null
+      if (gap.truncate()) {
+        truncateGaps.computeIfAbsent(sent.id().table(), _ -> new HashSet<>()).add(gap.to());
+      }
+    } else if ((row.origin() == null || row.origin() == Change.Origin.DETACHED)
         && row.op() != Op.READ
         && row.op() != Op.TRUNCATE
         && (sent.event() != null) == setup.hasEvents()) {
@@ -450,7 +457,9 @@ final class FamilyOracle implements Judge {
     gaps.forEach((table, own) ->
         require(
             mayHaveGaps.test(table)
-                || own.stream().allMatch(gap -> eventsTopics.beginsAnotherTopic(table, gap)),
+                || own.stream()
+                    .allMatch(gap ->
+                        eventsTopics.beginsAnotherTopic(table, gap) || isOfATruncate(table, gap)),
             "%s has the gaps %s",
             table,
             own));
@@ -478,6 +487,16 @@ final class FamilyOracle implements Judge {
                   pos,
                   gaps.get(table)));
     }
+  }
+
+  /** A report joins the gaps since the last one. */
+  private boolean isOfATruncate(TableName table, LaneProgress.Gap gap) {
+    Set<Long> truncates = truncateGaps.getOrDefault(table, Set.of());
+    return truncates.contains(gap.to())
+        && (truncates.contains(gap.from() + 1)
+            || gapRecords.get(table).stream()
+                .anyMatch(one ->
+                    one.from() == gap.from() && eventsTopics.beginsAnotherTopic(table, one)));
   }
 
   /** A root can take the other's name before a new partition has moved. */

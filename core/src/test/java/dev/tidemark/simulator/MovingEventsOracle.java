@@ -33,6 +33,9 @@ final class MovingEventsOracle {
   /** What it has read: the number of halves at each position, and the gap records. */
   private record Read(NavigableMap<Long, Integer> halves, List<Gap> gaps) {}
 
+  /** Stands for the topic of an event that a sink's filter takes. */
+  private static final String FILTERED = "filtered";
+
   private final Edges edges;
   private final Map<Reader, Read> readers = new LinkedHashMap<>();
 
@@ -66,7 +69,7 @@ final class MovingEventsOracle {
         topicsOfHalves
             .computeIfAbsent(
                 new Told(sent.id().table(), sent.row().pos(), half), _ -> new HashSet<>())
-            .add(sent.placement().topic());
+            .add(sent.row().origin() == null ? sent.placement().topic() : FILTERED);
       }
     }
   }
