@@ -8,8 +8,7 @@ import java.util.Map;
 /**
  * What a {@link Change.Op#ALTER} does to every row of its table and lane.
  *
- * @param drop the columns to remove. One that the new schema still has, with another type, becomes
- *     NULL until a repair brings its values.
+ * @param drop the columns to remove. If the new schema has one of those names, that begins as NULL.
  * @param rename from the former name to the new one, for all columns at once
  * @param add the value of each new column that is not NULL, typed as in a row
  */

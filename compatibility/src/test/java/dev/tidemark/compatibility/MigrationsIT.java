@@ -26,8 +26,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Each kind of migration, on a keyed table of its own, behind one JDBC sink and Flink. Both are set
- * up as the manual says, must end with the source's rows, and the sink may lose keys only to a
- * retyped column.
+ * up as the manual says, must end with the source's rows, and the sink may lose no key.
  */
 class MigrationsIT {
   /** {@code $} stands for the table. */
@@ -60,12 +59,20 @@ class MigrationsIT {
   private static final List<Migration> MIGRATIONS =
       List.of(
           Migration.inSourceOnly("nullable", "ALTER TABLE $ ADD extra text"),
-          Migration.inBoth("constant", "ALTER TABLE $ ADD lost boolean NOT NULL DEFAULT false"),
+          Migration.inSourceOnly(
+              "constant", "ALTER TABLE $ ADD lost boolean NOT NULL DEFAULT false"),
           Migration.inSourceOnly(
               "volatile", "ALTER TABLE $ ADD token uuid DEFAULT gen_random_uuid()"),
           Migration.inSourceOnly(
               "stored", "ALTER TABLE $ ADD twice int GENERATED ALWAYS AS (2 * amount) STORED"),
-          Migration.inBoth("renamed", "ALTER TABLE $ RENAME note TO label"),
+          new Migration("renamed", "ALTER TABLE $ RENAME note TO label", "ALTER TABLE $ DROP note"),
+          Migration.inSourceOnly("emptied", "ALTER TABLE $ DROP note, ADD note varchar(20)"),
+          Migration.inBoth(
+              "constant_silently", "ALTER TABLE $ ADD lost boolean NOT NULL DEFAULT false"),
+          Migration.inBoth("renamed_silently", "ALTER TABLE $ RENAME note TO label"),
+          Migration.inBoth("rounded", "ALTER TABLE $ ALTER price TYPE int USING price::numeric"),
+          Migration.inBoth(
+              "rounded_compacted", "ALTER TABLE $ ALTER price TYPE int USING price::numeric"),
           Migration.inBoth("dropped", "ALTER TABLE $ DROP note"),
           Migration.inBoth("readded", "ALTER TABLE $ DROP note, ADD note int DEFAULT 7"),
           Migration.inSourceOnly("longer", "ALTER TABLE $ ALTER note TYPE varchar(200)"),
@@ -121,6 +128,7 @@ class MigrationsIT {
           .set("output.debezium_schemas", true)
           .set("output.decimal_strings", true)
           .set("output.tombstones", true)
+          .set("tables.\"public.*_silently\".on_schema_change", "evolve_silently")
           .set("tables.\"public.*_lanes\".partitions", 3)
           .set("tables.\"public.*_compacted\".compact", true)
           .build();
@@ -128,7 +136,7 @@ class MigrationsIT {
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
 
   @Test
-  void sinksStayExactAndLoseNoKeyUnlessOldValuesCannotBeWritten() throws Exception {
+  void sinksStayExactAndLoseNoKey() throws Exception {
     server.execute("CREATE DATABASE " + JdbcSink.DATABASE);
     server.execute(
         forEach(
@@ -169,7 +177,7 @@ class MigrationsIT {
 
     assertThat(
             lines(JdbcSink.DATABASE, "SELECT DISTINCT name FROM deleted WHERE id NOT IN (1, 11)"))
-        .containsExactly("retyped", "textual");
+        .isEmpty();
     assertThat(
             lines(JdbcSink.DATABASE, "SELECT DISTINCT name, id FROM deleted WHERE id IN (1, 11)"))
         .hasSize(2 * MIGRATIONS.size());

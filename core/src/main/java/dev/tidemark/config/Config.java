@@ -231,7 +231,8 @@ public record Config(
         false,
         debezium && output.debeziumSchemas() && lanes.stream().noneMatch(Config::hasOlderKeys),
         debezium && output.truncateEvents(),
-        onChange == OnSchemaChange.EVOLVE,
+        onChange == OnSchemaChange.EVOLVE || onChange == OnSchemaChange.EVOLVE_SILENTLY,
+        debezium && onChange == OnSchemaChange.EVOLVE_SILENTLY,
         debezium && output.debeziumSchemas() ? keyTypes(lanes) : Map.of());
   }
 

@@ -283,7 +283,7 @@ final class ConfigParser {
   private static Optional<OnSchemaChange> onSchemaChange(Section section) {
     return section
         .text("on_schema_change")
-        .map(_ -> section.choice("on_schema_change", "evolve", "copy", "stop"))
+        .map(_ -> section.choice("on_schema_change", "evolve", "evolve_silently", "copy", "stop"))
         .map(choice -> OnSchemaChange.valueOf(choice.toUpperCase(Locale.ROOT)));
   }
 

@@ -4,6 +4,10 @@ package dev.tidemark.config;
 public enum OnSchemaChange {
   /** The rows that were emitted are altered, and repaired if the log does not tell their values. */
   EVOLVE,
+  /**
+   * The same, but a debezium table's sinks run the DDL too, so a default or a rename sends no row.
+   */
+  EVOLVE_SILENTLY,
   /** They are taken back, and the table is copied again. */
   COPY,
   /** The table fails until an operator lets it go on. */

@@ -1,9 +1,13 @@
 package dev.tidemark.simulator;
 
+import static dev.tidemark.simulator.Oracle.require;
+
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Alteration;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Lane;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,18 @@ final class Alterations {
   private final List<Told> told = tellings.records;
 
   void add(SimulatedShardLog owner, Lane lane, long seq, long pos) {
+    Settings settings = lane.capture().settings();
+    Alteration alteration = lane.alteration();
+    require(
+        alteration == null
+            || settings.format().hasAlter()
+            || settings.evolvesSilently()
+            || (alteration.add().isEmpty()
+                && alteration.rename().entrySet().stream()
+                    .allMatch(one -> one.getKey().equals(one.getValue()))
+                && Collections.disjoint(alteration.drop(), lane.capture().shape().names())),
+        "no record tells a sink of %s",
+        alteration);
     tellings.add(owner, new Told(seq, pos, lane.capture().shape().names(), lane.alteration()));
   }
 

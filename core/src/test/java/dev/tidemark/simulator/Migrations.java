@@ -5,6 +5,7 @@ import dev.tidemark.follow.journal.History;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogListener;
@@ -33,8 +34,12 @@ final class Migrations {
     boolean mayRepair;
     boolean mayEmpty;
 
+    /** Whether its consumers learn of a default or a name only from a repair. */
+    final boolean updatesSinks;
+
     Migration(Relation table) {
       this.table = table;
+      updatesSinks = !simulation.setup.canTruncate() && !settings(table).evolvesSilently();
       mayEmpty = !evolves(table) || (!simulation.setup.canTruncate() && !table.keyed);
     }
 
@@ -66,6 +71,7 @@ final class Migrations {
 
     private void add(Relation.Field field, String initial) {
       if (widen(field, () -> initial)) {
+        mayRepair |= updatesSinks && initial != null;
         announce(initial != null, List.of(new Shape.Added(field.id(), initial)));
       }
     }
@@ -88,6 +94,7 @@ final class Migrations {
 
     private void rename(int place, String name) {
       mayEmpty |= !simulation.setup.canTruncate() && table.shape().key().contains(place);
+      mayRepair |= updatesSinks;
       table.fields.set(place, new Relation.Field(table.fields.get(place).id(), name));
       announce(false, List.of());
     }
@@ -210,13 +217,13 @@ final class Migrations {
   }
 
   private boolean evolves(Relation table) {
+    return settings(table).evolves();
+  }
+
+  private Settings settings(Relation table) {
     Catalog.Binding bound = simulation.broker.binding;
     boolean byDefault = (bound == null ? History.FIRST : bound.history()).evolves();
-    return simulation
-        .setup
-        .config()
-        .settings(table.name, List.of(), List.of(), byDefault)
-        .evolves();
+    return simulation.setup.config().settings(table.name, List.of(), List.of(), byDefault);
   }
 
   private List<LaneProgress> lanes(Relation table) {

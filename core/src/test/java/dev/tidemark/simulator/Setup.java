@@ -63,7 +63,8 @@ record Setup(
     }
     toml.append(
         world.pick(
-            List.of("", "on_schema_change = \"copy\"\n", "on_schema_change = \"evolve\"\n")));
+            List.of(
+                "", "on_schema_change = \"copy\"\n", "on_schema_change = \"evolve_silently\"\n")));
     if (secrets) {
       toml.append("exclude_columns = [\"%s\"]\n".formatted(Secrets.LISTED));
     }

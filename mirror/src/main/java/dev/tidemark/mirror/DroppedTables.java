@@ -69,7 +69,10 @@ final class DroppedTables {
       LaneRows last = lanes.getLast();
       LaneRows.End end = requireNonNull(last.end());
       TableId id = new TableId(table.name, last.layout().identity(), root);
-      Settlement done = Settlement.of(shop, storage, lanes, last.layout(), nextName(table.name));
+      Layout layout =
+          last.layout()
+              .withTextIn(column -> lanes.stream().anyMatch(rows -> rows.mayMixTypesIn(column)));
+      Settlement done = Settlement.of(shop, storage, lanes, layout, nextName(table.name));
       StoredTable kept = Ddl.hang(done.table(), null);
       if (record(id, end, kept) && root != null) {
         Set<String> doubtful = new HashSet<>(releasedNames.keySet());

@@ -5,7 +5,9 @@ import dev.tidemark.client.Alteration;
 import dev.tidemark.client.Change;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +39,16 @@ record LaneRows(
    *
    * @param name null once the column has been dropped
    * @param fill what the rows have that are older than the column
+   * @param retyped whether some rows may have values of a type that the column no longer has
    */
-  record Slot(@Nullable String name, @Nullable String fill) {}
+  record Slot(
+      @Nullable String name,
+      @Nullable String fill,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retyped) {
+    Slot(@Nullable String name, @Nullable String fill) {
+      this(name, fill, false);
+    }
+  }
 
   /**
    * The truncate that took the rows back.
@@ -65,6 +75,10 @@ record LaneRows(
 
   /** A column that is NULL in all earlier rows comes with no alter. */
   LaneRows under(Layout next) {
+    return altered(new Alteration(List.of(), Map.of(), Map.of()), next);
+  }
+
+  private LaneRows withColumnsOf(Layout next) {
     List<Slot> all = new ArrayList<>(slots);
     Set<String> known =
         slots.stream().map(Slot::name).filter(Objects::nonNull).collect(Collectors.toSet());
@@ -81,10 +95,26 @@ record LaneRows(
       boolean goes = name == null || alteration.drop().contains(name);
       String renamed = goes ? null : alteration.rename().getOrDefault(name, name);
       boolean replaced = renamed != null && alteration.add().containsKey(renamed);
-      all.add(new Slot(replaced ? null : renamed, slot.fill));
+      boolean retyped =
+          name != null && renamed != null && !typeOf(layout, name).equals(typeOf(next, renamed));
+      all.add(new Slot(replaced ? null : renamed, slot.fill, slot.retyped || retyped));
     }
     alteration.add().forEach((name, value) -> all.add(new Slot(name, Cells.text(value))));
-    return new LaneRows(lane, layout, all, stored, pending, end, undescribed).under(next);
+    return new LaneRows(lane, layout, all, stored, pending, end, undescribed).withColumnsOf(next);
+  }
+
+  /**
+   * Whether it ended before a repair was sure to have replaced the column's values of a former
+   * type.
+   */
+  boolean mayMixTypesIn(String column) {
+    return end != null
+        && end.origin() != Change.Origin.DROPPED
+        && slots.stream().anyMatch(slot -> slot.retyped && column.equals(slot.name));
+  }
+
+  private static Optional<String> typeOf(Layout layout, String column) {
+    return layout.column(column).map(Layout.Column::type);
   }
 
   LaneRows asStored() {

@@ -4,6 +4,7 @@ import dev.tidemark.client.Schema;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -57,6 +58,17 @@ record Layout(String identity, List<Column> columns, List<String> key, int lanes
     return Stream.concat(
             columns.stream(), laneColumn().map(name -> new Column(0, name, "smallint")).stream())
         .toList();
+  }
+
+  /** With these columns as text, which takes any value. */
+  Layout withTextIn(Predicate<String> names) {
+    return new Layout(
+        identity,
+        columns.stream()
+            .map(one -> names.test(one.name) ? new Column(one.id, one.name, "text") : one)
+            .toList(),
+        key,
+        lanes);
   }
 
   /** For its root, or another partition. Each table has ids of its own, and a root needs no key. */

@@ -90,8 +90,8 @@ final class MirrorTable {
   }
 
   /**
-   * A column that gets another type is among the dropped ones, but keeps its name and its id. The
-   * former layout is not known if the lane has had no row.
+   * Release 0.8.0 has a column of another type among the dropped ones, but that keeps its name and
+   * its id. The former layout is not known if the lane has had no row.
    */
   private static List<String> releasedNames(
       Alteration alteration, Optional<Layout> former, Layout next) {

@@ -41,7 +41,8 @@ record Reshaping(
       }
     }
     from.laneColumn().ifPresent(old -> to.laneColumn().ifPresent(next -> names.put(old, next)));
-    // An alter drops a column that gets another type. Users may have built on it, so here it stays.
+    // An alter of release 0.8.0 drops a column that gets another type. Users may have built on it,
+    // so here it stays.
     Map<String, String> emptied = new HashMap<>();
     Map<String, String> staying = guessed(from, to).names;
     for (Layout.Column old : from.columns()) {

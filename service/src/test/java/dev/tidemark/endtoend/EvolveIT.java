@@ -35,7 +35,11 @@ class EvolveIT {
   void routineMigrationsAndALaterRepairSendNoRowAgain(String format) {
     boolean altersKeys = !format.equals("debezium");
     try (Rig rig =
-        evolving().set("output.format", format).set("tables.\"public.*\".partitions", 3).build()) {
+        evolving()
+            .set("source.on_schema_change", altersKeys ? "evolve" : "evolve_silently")
+            .set("output.format", format)
+            .set("tables.\"public.*\".partitions", 3)
+            .build()) {
       rig.checker().sinkByKey();
       start(rig, TABLES + (altersKeys ? "" : "; DROP TABLE keyless"));
       List<String> tables = altersKeys ? List.of("keyed", "keyless") : List.of("keyed");
@@ -107,14 +111,59 @@ class EvolveIT {
   }
 
   @Test
-  void aRewriteSendsOnlyTheRowsThatDiffer() {
+  void aDebeziumTableGetsAnUpdateForEachRowThatAMigrationChanges() {
+    try (Rig rig =
+        evolving()
+            .set("output.format", "debezium")
+            .set("tables.\"public.*\".partitions", 3)
+            .build()) {
+      rig.checker().sinkByKey();
+      start(rig, TABLES + "; DROP TABLE keyless");
+      List<String> migrations =
+          List.of(
+              "ADD lost boolean DEFAULT false",
+              "RENAME qty TO units",
+              "ALTER memo TYPE int USING length(memo)",
+              "ALTER memo TYPE date USING date '2027-01-01' + memo");
+      for (String migration : migrations) {
+        migrate(rig, "ALTER TABLE keyed " + migration);
+        rig.run("status", "--wait-live", "150").succeeded();
+      }
+      migrate(rig, "ALTER TABLE keyed DROP lost");
+      rig.run("resnapshot", "--all").succeeded();
+
+      assertThat(ops(rig, "keyed")).isEqualTo(Map.of("r", 3000L, "u", 3000L * migrations.size()));
+      rig.run("verify").succeeded();
+      rig.assertExact();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "arrow"})
+  void aRetypedColumnKeepsItsValuesUntilTheRepairReplacesThem(String format) {
+    try (Rig rig = evolving().set("output.format", format).build()) {
+      start(rig, TABLES + "; CREATE INDEX ON keyless (memo)");
+      long before = records(rig);
+
+      migrate(rig, "ALTER TABLE keyed ALTER memo TYPE char(4) USING left(memo, 4)");
+      migrate(rig, "ALTER TABLE keyless ALTER memo TYPE numeric USING substr(memo, 2)::numeric");
+
+      // Only m100 to m999 have four characters.
+      assertThat(records(rig)).isEqualTo(before + 2 * (3000 - 900) + 2 * 3000);
+      rig.run("verify").succeeded();
+      rig.assertExact();
+    }
+  }
+
+  @Test
+  void aRewriteSendsOnlyTheRowsThatDifferUnlessTheirValuesGetAnotherKind() {
     try (Rig rig = evolving().build()) {
       start(rig, TABLES);
       migrate(rig, "ALTER TABLE keyed ALTER a TYPE bigint, DROP memo");
       assertThat(ops(rig, "keyed")).isEqualTo(Map.of("read", 3000L, "alter", 1L));
 
       migrate(rig, "ALTER TABLE keyed ALTER qty TYPE text USING CASE WHEN a <= 10 THEN 'few' END");
-      assertThat(ops(rig, "keyed")).isEqualTo(Map.of("read", 3010L, "alter", 2L, "delete", 10L));
+      assertThat(ops(rig, "keyed")).isEqualTo(Map.of("read", 6000L, "alter", 1L, "truncate", 1L));
       rig.run("verify").succeeded();
       rig.assertExact();
     }

@@ -47,8 +47,8 @@ final class DebeziumFormat {
     fields.pos = source.required("lsn").asLong();
     fields.op = OPS.getOrDefault(envelope.required("op").asString(), "");
     fields.count = 1;
-    fields.before = row(envelope.required("before"), source.path("before_text"), columns, images);
-    fields.after = row(envelope.required("after"), source.path("after_text"), columns, images);
+    fields.before = row("before", envelope, columns, images);
+    fields.after = row("after", envelope, columns, images);
     fields.txid = source.path("txId").asLong(0);
     fields.commitMicros = source.path("ts_us").asLong(0);
     fields.origin = source.path("tidemark_origin").asString(null);
@@ -80,18 +80,27 @@ final class DebeziumFormat {
     return root.path("schema").isObject() && root.has("payload") ? root.required("payload") : root;
   }
 
-  /** {@code texts} has the source's text for the values that cannot be turned back. */
-  private static Images.Image row(JsonNode row, JsonNode texts, Columns columns, Images images) {
+  /** The source has the text of the values that cannot be turned back, and any former types. */
+  private static Images.Image row(String side, JsonNode envelope, Columns columns, Images images) {
+    JsonNode row = envelope.required(side);
     if (row.isNull()) {
       return Images.Image.NONE;
     }
+
+    JsonNode texts = envelope.path("source").path(side + "_text");
+    JsonNode former = envelope.path("source").path(side + "_types");
     row.forEachEntry((name, value) -> {
-      if (texts.has(name)) {
-        images.add(name, kind(value), texts.required(name).asString());
-      } else if (value.isNull()) {
+      if (value.isNull() && !texts.has(name)) {
         images.addNull();
+        return;
+      }
+
+      String type = former.path(name).asString(columns.types().getOrDefault(name, ""));
+      String text = texts.has(name) ? texts.required(name).asString() : text(value, type);
+      if (former.has(name)) {
+        images.addFormer(name, text);
       } else {
-        images.add(name, kind(value), text(value, columns.types().getOrDefault(name, "")));
+        images.add(name, kind(value), text);
       }
     });
     return images.finish();

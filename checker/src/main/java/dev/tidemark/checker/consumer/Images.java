@@ -45,9 +45,21 @@ final class Images {
     return add(column, kind, utf8, 0, utf8.length);
   }
 
+  /** For a value of a type that its record names, and that the present schema need not have. */
+  void addFormer(String column, String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    addCell(column, utf8, 0, utf8.length);
+  }
+
   long add(String column, String kind, byte[] utf8, int offset, int length) {
     if (detailed) {
       values.add(new Appearance.Value(column, kind));
+    }
+    return addCell(column, utf8, offset, length);
+  }
+
+  private long addCell(String column, byte[] utf8, int offset, int length) {
+    if (detailed) {
       encode(utf8, offset, length);
       if (length > 0 && utf8[offset] == 0) {
         references.accept(new String(utf8, offset, length, UTF_8));

@@ -3,6 +3,7 @@ package dev.tidemark.copy.reader;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.FormerValue;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Lane;
@@ -134,16 +135,17 @@ final class OutputSubtractor {
                 .orElse(null));
   }
 
+  /** The digest has each image as it was written. */
   private void subtract(OutputRow outputRow, UnaryOperator<Slice> toPresent) {
-    subtract(outputRow.before(), -outputRow.count(), toPresent);
-    subtract(outputRow.after(), outputRow.count(), toPresent);
-  }
-
-  /** The digest has the image as it was written. */
-  private void subtract(@Nullable Slice image, long count, UnaryOperator<Slice> toPresent) {
-    if (image != null) {
-      multiset.add(toPresent.apply(image), -count);
-      count(image, count);
+    Slice before = outputRow.before();
+    Slice after = outputRow.after();
+    if (before != null) {
+      multiset.add(toPresent.apply(before), outputRow.count());
+      count(outputRow.origin() == null ? before : FormerValue.unmarked(before), -outputRow.count());
+    }
+    if (after != null) {
+      multiset.add(toPresent.apply(after), -outputRow.count());
+      count(after, outputRow.count());
     }
   }
 

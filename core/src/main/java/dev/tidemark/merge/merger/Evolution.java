@@ -21,16 +21,20 @@ record Evolution(Alteration alteration, Capture next) {
     return Alteration.between(old.shape(), shape, added)
         .flatMap(alteration ->
             old.altered(shape, alteration).map(next -> new Evolution(alteration, next)))
-        .filter(evolution -> !old.isLeftBy(shape) && evolution.suitsTheSinksOf(old));
+        .filter(_ -> !old.isLeftBy(shape))
+        .flatMap(evolution -> evolution.inFormatOf(old));
   }
 
   /** What a start makes of the rows before it repairs them. */
   static Optional<Evolution> atStart(LaneOutput output, Capture start) {
-    return start.settings().evolves() && output.isStarted()
-        ? of(output.capture(), start.shape(), List.of())
-            .or(() -> byKey(output.capture(), start))
-            .flatMap(found -> found.beforeARepairOf(output.capture()))
-        : Optional.empty();
+    if (!start.settings().evolves() || !output.isStarted()) {
+      return Optional.empty();
+    }
+
+    Capture old = output.capture();
+    return of(old, start.shape(), List.of())
+        .map(found -> found.asHeardUnder(old))
+        .or(() -> byKey(old, start));
   }
 
   /**
@@ -46,22 +50,26 @@ record Evolution(Alteration alteration, Capture next) {
         old.sinkKey().isPresent() && !old.isLeftBy(shape) && next.dealsByNamesOf(old);
     return Alteration.byNames(old.shape(), shape)
         .filter(_ -> keepsKeys && !Codecs.changesKeyBytes(old, next))
-        .map(alteration -> new Evolution(alteration, next));
+        .flatMap(alteration -> new Evolution(alteration, next).inFormatOf(old));
   }
 
   /**
-   * With no alter record, a job that adds rows up still has a retyped column's old values. Unless
-   * the repair's updates can take those back, the rows must be deleted as they were written.
+   * What consumers hold afterwards. With no alter record, a sink that does not run the DDL itself
+   * learns of a default or a new name only from a repair's updates.
    */
-  private Optional<Evolution> beforeARepairOf(Capture old) {
-    return old.settings().format().hasAlter()
-        ? Optional.of(this)
-        : alteration
-            .keepingRetyped(old.shape(), next.shape())
-            .map(kept -> new Evolution(kept, next));
+  private Evolution asHeardUnder(Capture old) {
+    if (old.settings().format().hasAlter() || old.settings().evolvesSilently()) {
+      return this;
+    }
+    return new Evolution(
+        Alteration.unannounced(old.shape(), next.shape()).notingRetyped(old.shape(), next.shape()),
+        next);
   }
 
-  /** Empty unless the log says all that this DDL has done to the lane's rows. */
+  /**
+   * Empty unless the log says all that this DDL has done to the lane's rows, and consumers learn
+   * it.
+   */
   static Optional<Evolution> logged(LaneState lane, Shape logged) {
     LaneOutput output = lane.output;
     Shape known = lane.table().capture().shape();
@@ -73,7 +81,10 @@ record Evolution(Alteration alteration, Capture next) {
       return Optional.empty();
     }
     Shape shape = logged.withLabelsOf(known.columns());
-    return shape.onlyAlters(known) ? of(output.capture(), shape.bare(), added) : Optional.empty();
+    return shape.onlyAlters(known)
+        ? of(output.capture(), shape.bare(), added)
+            .filter(found -> found.equals(found.asHeardUnder(output.capture())))
+        : Optional.empty();
   }
 
   /** For DDL that is {@link #logged}. The lane goes on where it can, and else awaits a repair. */
@@ -114,12 +125,20 @@ record Evolution(Alteration alteration, Capture next) {
         && !output.rows().dropped();
   }
 
-  /** With no alter record, a sink must find each row by a key that stays as it is. */
-  private boolean suitsTheSinksOf(Capture old) {
-    if (old.settings().format().hasAlter() || alteration.isEmpty()) {
-      return true;
+  /** Empty unless a later record can take each row away just as it was written. */
+  private Optional<Evolution> inFormatOf(Capture old) {
+    if (old.settings().format().hasAlter()) {
+      // An old value is written alike under a new type of its kind.
+      return Optional.of(this)
+          .filter(_ ->
+              alteration.retyped(old.shape(), next.shape()).entrySet().stream()
+                  .allMatch(column -> column.getKey().kind() == column.getValue().kind()));
     }
 
-    return old.sinkKey().isPresent() && !Codecs.changesKeyBytes(old, next);
+    // With no alter record, a sink must find each row by a key that stays as it is.
+    Alteration noted = alteration.notingRetyped(old.shape(), next.shape());
+    return Optional.of(new Evolution(noted, next))
+        .filter(_ ->
+            noted.isEmpty() || (old.sinkKey().isPresent() && !Codecs.changesKeyBytes(old, next)));
   }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.blob.LargeRow;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.FormerValue;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Shape;
@@ -84,7 +85,7 @@ final class LaneEmitter {
 
   /** A repair's replacement of one row by another, which no source transaction made. */
   void correct(Lane lane, Slice before, Slice after) {
-    digest = digest.plus(before, -1).plus(after, 1);
+    digest = digest.plus(FormerValue.unmarked(before), -1).plus(after, 1);
     largeRows = largeRows || LargeRow.isNearlyOne(after);
     Change change =
         new Change(take(1), shard.pos(), before, after, 0, micros(), Change.Origin.REPAIR);
@@ -108,7 +109,11 @@ final class LaneEmitter {
   }
 
   void rows(Lane lane, Segment rows, Change.@Nullable Origin origin) {
-    digest = digest.plus(rows.digest());
+    if (digest.alterations() > 0 && rows.hasNegativeCounts()) {
+      rows.forEach((image, count) -> digest = digest.plus(FormerValue.unmarked(image), count));
+    } else {
+      digest = digest.plus(rows.digest());
+    }
     rows.forEach((image, _) -> largeRows = largeRows || LargeRow.isNearlyOne(image));
     boolean counts = lane.capture().settings().format().hasCounts();
     long first = take(counts ? rows.entries() : rows.copies());

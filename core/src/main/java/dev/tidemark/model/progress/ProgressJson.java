@@ -217,6 +217,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean truncateEvents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean evolves,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean evolvesSilently,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, IntegerType> keyTypes,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<NameReport> parents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
@@ -294,6 +295,7 @@ public final class ProgressJson {
           settings != null && settings.keyPrecision(),
           settings != null && settings.truncateEvents(),
           settings != null && settings.evolves(),
+          settings != null && settings.evolvesSilently(),
           settings == null ? null : settings.keyTypes(),
           placement.parents().stream()
               .map(one -> new NameReport(one.schema(), one.table()))
@@ -350,6 +352,7 @@ public final class ProgressJson {
                   keyPrecision,
                   truncateEvents,
                   evolves,
+                  evolvesSilently,
                   requireNonNullElse(keyTypes, Map.of())),
           generation,
           usedSeq == null ? seq : usedSeq,

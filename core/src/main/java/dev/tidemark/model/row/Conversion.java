@@ -10,8 +10,17 @@ import org.jspecify.annotations.Nullable;
 public record Conversion(List<Source> sources) implements UnaryOperator<Slice> {
 
   /** The cell at this place of the former image, or {@code value} if the place is negative. */
-  public record Source(int place, @Nullable Slice value) {
+  public record Source(int place, @Nullable Slice value, @Nullable String formerType) {
     private static final Source NULL = new Source(-1, null);
+
+    public Source(int place, @Nullable Slice value) {
+      this(place, value, null);
+    }
+
+    /** Unless it has one already, the cell becomes a {@link FormerValue} of this type. */
+    public Source writtenAs(@Nullable String type) {
+      return formerType == null ? new Source(place, value, type) : this;
+    }
   }
 
   @Override
@@ -22,6 +31,9 @@ public record Conversion(List<Source> sources) implements UnaryOperator<Slice> {
     for (Source source : sources) {
       Slice cell =
           source.place < 0 || source.place >= cells.size() ? source.value : cells.get(source.place);
+      if (cell != null && source.formerType != null && FormerValue.in(cell) == null) {
+        cell = new FormerValue(source.formerType, cell).cell();
+      }
       out.writeSized(cell);
       kept = cell == null ? kept : out.length();
     }
@@ -37,6 +49,8 @@ public record Conversion(List<Source> sources) implements UnaryOperator<Slice> {
     if (later.place < 0) {
       return later;
     }
-    return later.place < sources.size() ? sources.get(later.place) : Source.NULL;
+    return later.place < sources.size()
+        ? sources.get(later.place).writtenAs(later.formerType)
+        : Source.NULL;
   }
 }

@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a change of columns does to each row that consumers hold: it drops, then renames all at
  * once, then adds. See journal/evolve.md.
  *
- * @param drop also has each column whose values do not fit its new type, and so become NULL
  * @param rename gives a column its own name if it keeps its values in another place or type
  * @param add the source's text for each new column that is not NULL
  */
@@ -31,7 +31,8 @@ public record Alteration(List<String> drop, Map<String, String> rename, Map<Stri
 
   /**
    * Columns are matched by their ids. Empty unless both shapes are of one table with one key, and
-   * the config has neither left a column out nor let one in.
+   * the config has neither left a column out nor let one in. A column of another type keeps its
+   * values, so a repair must follow that.
    *
    * @param added a new column that is not among these is taken to be NULL
    */
@@ -39,7 +40,7 @@ public record Alteration(List<String> drop, Map<String, String> rename, Map<Stri
     List<String> drop = new ArrayList<>();
     Map<String, String> rename = new LinkedHashMap<>();
     for (Column was : old.columns()) {
-      Column now = next.withId(was.id()).filter(column -> column.admits(was)).orElse(null);
+      Column now = next.withId(was.id()).orElse(null);
       if (now == null) {
         drop.add(was.name());
       } else if (!now.name().equals(was.name())) {
@@ -54,9 +55,7 @@ public record Alteration(List<String> drop, Map<String, String> rename, Map<Stri
       }
     }
 
-    boolean sameKey =
-        old.ids(old.key()).equals(next.ids(next.key()))
-            && old.key().stream().map(old.names()::get).noneMatch(drop::contains);
+    boolean sameKey = old.ids(old.key()).equals(next.ids(next.key())) && admitsKeys(old, next);
     return sameKey && isLater(next, old)
         ? Optional.of(new Alteration(drop, rename, add))
         : Optional.empty();
@@ -68,47 +67,51 @@ public record Alteration(List<String> drop, Map<String, String> rename, Map<Stri
    * config leaves the same ones out.
    */
   public static Optional<Alteration> byNames(Shape old, Shape next) {
-    List<String> names = next.names();
-    List<String> kept = old.names().stream().filter(names::contains).toList();
-    List<String> drop = new ArrayList<>();
-    Map<String, String> moved = new LinkedHashMap<>();
-    for (Column was : old.columns()) {
-      int place = names.indexOf(was.name());
-      if (place < 0 || !next.columns().get(place).admits(was)) {
-        drop.add(was.name());
-      } else if (place != kept.indexOf(was.name())) {
-        moved.put(was.name(), was.name());
-      }
-    }
-
     List<String> key = old.key().stream().map(old.names()::get).toList();
     boolean alike =
-        key.equals(next.key().stream().map(names::get).toList())
-            && Collections.disjoint(key, drop)
+        key.equals(next.key().stream().map(next.names()::get).toList())
+            && admitsKeys(old, next)
             && next.name().equals(old.name())
             && Set.copyOf(next.omitted()).equals(Set.copyOf(old.omitted()));
-    return alike ? Optional.of(new Alteration(drop, moved, Map.of())) : Optional.empty();
+    return alike ? Optional.of(unannounced(old, next)) : Optional.empty();
   }
 
   /**
-   * With the values left in each retyped column that has kept its name. Empty unless each is a
-   * finer decimal now. Their text is no longer the source's, so a repair must follow.
+   * What a change is to a consumer that is not told of it: each name keeps its values, and a new
+   * one has none.
    */
-  public Optional<Alteration> keepingRetyped(Shape old, Shape next) {
-    List<String> dropped = new ArrayList<>(drop);
-    Map<String, String> renamed = new LinkedHashMap<>(rename);
+  public static Alteration unannounced(Shape old, Shape next) {
+    List<String> names = next.names();
+    List<String> kept = old.names().stream().filter(names::contains).toList();
+    Map<String, String> moved = new LinkedHashMap<>();
+    kept.stream()
+        .filter(name -> names.indexOf(name) != kept.indexOf(name))
+        .forEach(name -> moved.put(name, name));
+    return new Alteration(
+        old.names().stream().filter(name -> !names.contains(name)).toList(), moved, Map.of());
+  }
+
+  /**
+   * Each column of {@code old} whose values stay though its type may not have them, with what it is
+   * now.
+   */
+  public Map<Column, Column> retyped(Shape old, Shape next) {
+    List<String> names = next.names();
+    Map<Column, Column> retyped = new LinkedHashMap<>();
     for (Column was : old.columns()) {
-      int place = next.names().indexOf(was.name());
-      boolean stays =
-          place >= 0 && (next.relation() != old.relation() || next.placeOf(was.id()) == place);
-      if (stays && dropped.remove(was.name())) {
-        if (!next.columns().get(place).hasScaleFor(was)) {
-          return Optional.empty();
-        }
-        renamed.put(was.name(), was.name());
+      int place = names.indexOf(rename.getOrDefault(was.name(), was.name()));
+      if (place >= 0 && !drop.contains(was.name()) && !next.columns().get(place).admits(was)) {
+        retyped.put(was, next.columns().get(place));
       }
     }
-    return Optional.of(new Alteration(dropped, renamed, add));
+    return retyped;
+  }
+
+  /** For a format whose records must be read by the types that they were written with. */
+  public Alteration notingRetyped(Shape old, Shape next) {
+    Map<String, String> renamed = new LinkedHashMap<>(rename);
+    retyped(old, next).forEach((was, now) -> renamed.put(was.name(), now.name()));
+    return new Alteration(drop, renamed, add);
   }
 
   public boolean isEmpty() {
@@ -133,6 +136,13 @@ public record Alteration(List<String> drop, Map<String, String> rename, Map<Stri
                     ? new Conversion.Source(-1, Slice.utf8(add.get(name)))
                     : new Conversion.Source(renamed.indexOf(name), null))
             .toList());
+  }
+
+  /** For keys of as many columns. */
+  private static boolean admitsKeys(Shape old, Shape next) {
+    return IntStream.range(0, old.key().size())
+        .allMatch(at ->
+            next.columns().get(next.key().get(at)).admits(old.columns().get(old.key().get(at))));
   }
 
   /** Whether {@code next} is the same table, with some of its columns and then only new ones. */

@@ -65,8 +65,13 @@ public record Column(
             .isPresent();
   }
 
+  /** Whether each value of {@code older} can be written as one of this column, with its meaning. */
+  public boolean canWrite(Column older) {
+    return hasTypeOf(older) || admits(older) || hasScaleFor(older);
+  }
+
   /** Whether it is a decimal whose scale has room for each number of {@code older}. */
-  boolean hasScaleFor(Column older) {
+  private boolean hasScaleFor(Column older) {
     Matcher own = DECIMAL.matcher(type);
     Matcher former =
         DECIMAL.matcher(IntegerType.of(older).isPresent() ? "numeric(19,0)" : older.type);

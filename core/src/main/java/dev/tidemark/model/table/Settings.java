@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyPrecision whether a key's schema gives a whole decimal a precision. Releases before
  *     0.7.0 gave none.
  * @param evolves whether a change of columns alters the rows that were emitted
+ * @param evolvesSilently whether a debezium table's sinks run its DDL themselves, and so need no
+ *     update for a default or a rename
  * @param keyTypes the narrowest integer type that each column of the key has had, by name. Kafka
  *     keys go on declaring it, so that a wider type gives no row another key.
  */
@@ -36,6 +38,7 @@ public record Settings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean truncateEvents,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean evolves,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean evolvesSilently,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, IntegerType> keyTypes) {
 
@@ -70,6 +73,7 @@ public record Settings(
         keyPrecision,
         truncateEvents,
         evolves,
+        false,
         Map.of());
   }
 
@@ -140,6 +144,7 @@ public record Settings(
         keyPrecision,
         truncateEvents,
         evolving,
+        evolvesSilently && evolving,
         types);
   }
 }

@@ -76,11 +76,21 @@ final class ConnectSchemas {
 
   /** Only a record that has {@code lane_change} declares it. */
   String envelope(boolean changesLane) {
-    String row =
-        struct(
-            prefix + ".Value",
-            true,
-            columns(encodings, IntStream.range(0, encodings.size()).boxed()));
+    return envelope(
+        row("Value", encodings), fields("boolean", true, "lane_change").filter(_ -> changesLane));
+  }
+
+  /** For a record whose {@code before} has {@link FormerTypes}. */
+  String envelopeAfter(List<Encoding> former) {
+    return envelope(row("FormerValue", former), texts("before_types"));
+  }
+
+  private String row(String name, List<Encoding> types) {
+    return struct(
+        prefix + "." + name, true, columns(types, IntStream.range(0, types.size()).boxed()));
+  }
+
+  private String envelope(String before, Stream<String> moreOfSource) {
     Stream<String> transaction =
         Stream.of(
             field("id", "string", false),
@@ -88,9 +98,9 @@ final class ConnectSchemas {
             field("data_collection_order", "int64", false));
     Stream<String> fields =
         Stream.of(
-            row + ",\"field\":\"before\"}",
-            row + ",\"field\":\"after\"}",
-            struct("io.debezium.connector.postgresql.Source", false, source(changesLane))
+            before + ",\"field\":\"before\"}",
+            row("Value", encodings) + ",\"field\":\"after\"}",
+            struct("io.debezium.connector.postgresql.Source", false, source(moreOfSource))
                 + ",\"version\":1,\"field\":\"source\"}",
             struct("event.block", true, transaction) + ",\"version\":1,\"field\":\"transaction\"}",
             field("op", "string", false),
@@ -100,7 +110,7 @@ final class ConnectSchemas {
     return struct(prefix + ".Envelope", false, fields) + ",\"version\":2}";
   }
 
-  private static Stream<String> source(boolean changesLane) {
+  private static Stream<String> source(Stream<String> more) {
     return Stream.of(
             fields("string", false, "version", "connector", "name", "db", "schema", "table"),
             fields("int64", false, "ts_ms"),
@@ -108,10 +118,14 @@ final class ConnectSchemas {
             Stream.of(SNAPSHOT),
             fields("int64", true, "ts_us", "ts_ns", "txId", "lsn", "xmin", "origin_lsn", "seq"),
             fields("boolean", true, "key_change", "last", "exact"),
-            fields("boolean", true, "lane_change").filter(_ -> changesLane),
-            Stream.of("before_text", "after_text")
-                .map(name -> "{" + TEXTS + ",\"optional\":true,\"field\":\"" + name + "\"}"))
+            more,
+            texts("before_text", "after_text"))
         .flatMap(Function.identity());
+  }
+
+  private static Stream<String> texts(String... names) {
+    return Stream.of(names)
+        .map(name -> "{" + TEXTS + ",\"optional\":true,\"field\":\"" + name + "\"}");
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.FormerValue;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.IntegerType;
@@ -53,8 +54,11 @@ public final class DebeziumCodec implements Codec {
       Slice.utf8(EnvelopeFields.SCHEMA.text() + "{\"type\":\"struct\"");
 
   private final Shape shape;
+  private final Settings settings;
+  private final List<Encoding> encodings;
   private final List<JsonValue> values;
-  private final JsonObjects row;
+  private final RowForm present;
+  private final Map<FormerTypes, RowForm> formerForms = new ConcurrentHashMap<>();
   private final JsonObjects key;
   private final AmbiguousKeys ambiguousKeys;
   private final WidenedKeys widenedKeys;
@@ -64,22 +68,28 @@ public final class DebeziumCodec implements Codec {
   private final Slice keyOpening;
   private final Map<KeySchema, Slice> otherKeyOpenings = new ConcurrentHashMap<>();
   private final Slice keyQualifier;
-  private final Slice valueOpening;
   private final Slice laneChangeOpening;
   private final Slice sourceOpening;
 
   /** What a key's values decide of its schema. */
   private record KeySchema(List<AmbiguousKeys.Member> texts, Map<Integer, IntegerType> integers) {}
 
+  /**
+   * How a row is written under some types.
+   *
+   * @param opening what precedes the payload of a record with such a {@code before}
+   * @param member as {@link FormerTypes#member}
+   */
+  private record RowForm(List<JsonValue> values, JsonObjects row, Slice opening, Slice member) {}
+
   public DebeziumCodec(Capture capture) {
     shape = capture.shape();
-    Settings settings = capture.settings();
-    List<Encoding> encodings =
+    settings = capture.settings();
+    encodings =
         shape.columns().stream()
             .map(column -> Encodings.of(column, settings.decimalStrings(), settings.keyPrecision()))
             .toList();
     values = encodings.stream().map(Encoding::value).toList();
-    row = JsonObjects.ofAll(shape, values);
     key = new JsonObjects(shape, shape.key(), values);
     ambiguousKeys = new AmbiguousKeys(shape, settings);
     widenedKeys = new WidenedKeys(shape, settings);
@@ -89,7 +99,8 @@ public final class DebeziumCodec implements Codec {
     keyOpening =
         settings.debeziumSchemas() ? opening(schemas.key(List.of(), widenedKeys.first())) : EMPTY;
     keyQualifier = Slice.utf8(schemas.qualifier());
-    valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope(false)) : EMPTY;
+    Slice valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope(false)) : EMPTY;
+    present = new RowForm(values, JsonObjects.ofAll(shape, values), valueOpening, EMPTY);
     laneChangeOpening = settings.debeziumSchemas() ? opening(schemas.envelope(true)) : EMPTY;
     sourceOpening =
         Slice.utf8(
@@ -116,12 +127,13 @@ public final class DebeziumCodec implements Codec {
 
   @Override
   public Consumer<Slice> decoder(Consumer<OutputRow> sink) {
-    return new DebeziumDecoder(shape, row, sourceOpening, !compacted, sink);
+    return new DebeziumDecoder(
+        shape, types -> formOf(types).row(), sourceOpening, !compacted, sink);
   }
 
   /** As {@link #decoder}, but each half of a change of key stands by itself. */
   public Consumer<Slice> recordDecoder(Consumer<OutputRow> sink) {
-    return new DebeziumDecoder(shape, row, sourceOpening, false, sink);
+    return new DebeziumDecoder(shape, types -> formOf(types).row(), sourceOpening, false, sink);
   }
 
   /** Whether the value can be decoded by itself, if only as one half of a change of key. */
@@ -189,6 +201,20 @@ public final class DebeziumCodec implements Codec {
     return shape.columns().stream()
         .anyMatch(column ->
             !Encodings.of(column, true).type().equals(Encodings.of(column, false).type()));
+  }
+
+  private RowForm formOf(FormerTypes types) {
+    return types.isEmpty() ? present : formerForms.computeIfAbsent(types, this::formerForm);
+  }
+
+  private RowForm formerForm(FormerTypes types) {
+    List<Encoding> former = types.encodings(encodings, settings.decimalStrings());
+    List<JsonValue> written = former.stream().map(Encoding::value).toList();
+    return new RowForm(
+        written,
+        JsonObjects.ofAll(shape, written),
+        settings.debeziumSchemas() ? opening(schemas.envelopeAfter(former)) : EMPTY,
+        types.member(shape));
   }
 
   private Slice keyOf(Slice image, Cells cells) {
@@ -270,18 +296,22 @@ public final class DebeziumCodec implements Codec {
         @Nullable Slice after,
         RecordFlags ending,
         @Nullable Slice otherKey) {
-      StoredKey stored =
-          before != null && outputRow.origin() != null && outputRow.txid() == 0
-              ? StoredKey.in(before, shape)
-              : null;
+      // Only a row that was read back from the topic can be of an earlier shape.
+      Slice readBack = outputRow.origin() != null && outputRow.txid() == 0 ? before : null;
+      StoredKey stored = readBack == null ? null : StoredKey.in(readBack, shape);
+      FormerTypes former = readBack == null ? FormerTypes.NONE : FormerTypes.in(readBack);
+      RowForm form = formOf(former);
+      Slice old = before == null || former.isEmpty() ? before : FormerValue.unmarked(before);
       ByteWriter out = sink.value();
       out.write(
-          stored != null ? stored.opening() : otherHalf == null ? valueOpening : laneChangeOpening);
+          stored != null
+              ? stored.opening()
+              : otherHalf == null ? form.opening() : laneChangeOpening);
       out.write(EnvelopeFields.BEFORE);
       out.write(stored == null ? EMPTY : bareKey(stored.key()));
-      boolean beforeIsExact = stored != null || row.write(out, before, cells);
+      boolean beforeIsExact = stored != null || form.row().write(out, old, cells);
       out.write(EnvelopeFields.AFTER);
-      boolean afterIsExact = row.write(out, after, cells);
+      boolean afterIsExact = present.row().write(out, after, cells);
       boolean truncates = outputRow.op() == Op.TRUNCATE;
       if (!truncates) {
         writeKafkaKey(stored);
@@ -291,8 +321,9 @@ public final class DebeziumCodec implements Codec {
         out.write(EnvelopeFields.KEY_CHANGE);
         out.write(otherHalf == null ? EMPTY : EnvelopeFields.LANE_CHANGE);
       }
-      writeTexts(out, EnvelopeFields.BEFORE_TEXT, beforeIsExact ? null : before);
-      writeTexts(out, EnvelopeFields.AFTER_TEXT, afterIsExact ? null : after);
+      out.write(form.member());
+      writeTexts(out, EnvelopeFields.BEFORE_TEXT, form, beforeIsExact ? null : old);
+      writeTexts(out, EnvelopeFields.AFTER_TEXT, present, afterIsExact ? null : after);
       out.write(ending == RecordFlags.MORE ? EMPTY : LAST);
       out.write(ending == RecordFlags.EXACT ? EXACT : EMPTY);
       out.write(EnvelopeFields.OP);
@@ -301,7 +332,7 @@ public final class DebeziumCodec implements Codec {
       out.writeByte('"');
       out.write(times.slice());
       out.writeByte('}');
-      close(out, valueOpening);
+      close(out, present.opening());
       finish(outputRow, after == null ? NEW_KEY : OLD_KEY, otherKey);
       if (tombstones && after == null && !truncates && (stored != null || !key.isEmpty())) {
         writeKafkaKey(stored);
@@ -357,7 +388,7 @@ public final class DebeziumCodec implements Codec {
     }
 
     /** Writes the source's text for each cell whose encoding cannot be undone. */
-    private void writeTexts(ByteWriter out, Slice member, @Nullable Slice image) {
+    private void writeTexts(ByteWriter out, Slice member, RowForm form, @Nullable Slice image) {
       if (image == null) {
         return;
       }
@@ -365,7 +396,7 @@ public final class DebeziumCodec implements Codec {
       out.write(member);
       char separator = '{';
       for (int column = 0; column < values.size(); column++) {
-        if (!cells.isNull(column) && !isExact(column)) {
+        if (!cells.isNull(column) && !isExact(form, column)) {
           out.writeByte(separator);
           JsonText.write(out, Slice.utf8(shape.columns().get(column).name()));
           out.writeByte(':');
@@ -376,10 +407,10 @@ public final class DebeziumCodec implements Codec {
       out.writeByte('}');
     }
 
-    private boolean isExact(int column) {
+    private boolean isExact(RowForm form, int column) {
       Slice text = cells.slice(column);
       ByteWriter scratch = new ByteWriter(64, _ -> {});
-      return values.get(column).write(scratch, text.array(), text.offset(), text.end());
+      return form.values().get(column).write(scratch, text.array(), text.offset(), text.end());
     }
 
     private void finish(OutputRow outputRow, Slice keyHeader, @Nullable Slice otherKey) {

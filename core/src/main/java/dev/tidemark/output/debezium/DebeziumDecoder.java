@@ -15,6 +15,7 @@ import dev.tidemark.output.json.JsonText;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class DebeziumDecoder implements Consumer<Slice> {
   private static final Slice SNAPSHOT = Slice.utf8(",\"snapshot\":");
 
-  private final JsonObjects row;
+  private final Function<FormerTypes, JsonObjects> rows;
   private final Slice sourceOpening;
   private final boolean joinsHalves;
   private final Consumer<OutputRow> sink;
@@ -35,11 +36,11 @@ final class DebeziumDecoder implements Consumer<Slice> {
 
   DebeziumDecoder(
       Shape shape,
-      JsonObjects row,
+      Function<FormerTypes, JsonObjects> rows,
       Slice sourceOpening,
       boolean joinsHalves,
       Consumer<OutputRow> sink) {
-    this.row = row;
+    this.rows = rows;
     this.sourceOpening = sourceOpening;
     this.joinsHalves = joinsHalves;
     this.sink = sink;
@@ -67,9 +68,14 @@ final class DebeziumDecoder implements Consumer<Slice> {
     Change.Origin origin =
         in.take(EnvelopeFields.ORIGIN) ? Change.Origin.labelled(in.string()) : null;
     boolean keyChange = in.take(EnvelopeFields.KEY_CHANGE) && !in.take(EnvelopeFields.LANE_CHANGE);
-    Slice before =
-        row.read(new JsonScanner(beforeJson), texts(in, EnvelopeFields.BEFORE_TEXT), image);
-    Slice after = row.read(new JsonScanner(afterJson), texts(in, EnvelopeFields.AFTER_TEXT), image);
+    FormerTypes former = FormerTypes.read(in, columnsByName);
+    Slice bare =
+        rows.apply(former)
+            .read(new JsonScanner(beforeJson), texts(in, EnvelopeFields.BEFORE_TEXT), image);
+    Slice before = bare == null ? null : former.marked(bare);
+    Slice after =
+        rows.apply(FormerTypes.NONE)
+            .read(new JsonScanner(afterJson), texts(in, EnvelopeFields.AFTER_TEXT), image);
     while (in.take(',')) {
       in.any();
     }
@@ -96,18 +102,6 @@ final class DebeziumDecoder implements Consumer<Slice> {
   }
 
   private Map<Integer, Slice> texts(JsonScanner in, Slice member) {
-    if (!in.take(member)) {
-      return Map.of();
-    }
-    Map<Integer, Slice> texts = new HashMap<>();
-    in.expect('{');
-    do {
-      Integer column = columnsByName.get(in.string());
-      JsonScanner.require(column != null);
-      in.expect(':');
-      texts.put(requireNonNull(column), in.string());
-    } while (in.take(','));
-    in.expect('}');
-    return texts;
+    return in.take(member) ? EnvelopeFields.readTexts(in, columnsByName) : Map.of();
   }
 }

@@ -6,11 +6,14 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Conversion;
 import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.SchemasReader;
+import dev.tidemark.output.debezium.FormerTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,22 +39,45 @@ public final class FormerShapes {
     void accept(long seq, Slice value);
   }
 
-  private record Step(long seq, Shape from, Alteration alteration, Shape to) {}
+  private record Step(long seq, Shape from, Alteration alteration, Shape to) {
+    /** In debezium, a value that its new type cannot write remembers its old one. */
+    Conversion conversion(Format format) {
+      List<Conversion.Source> sources =
+          new ArrayList<>(alteration.conversion(from.names(), to.names()).sources());
+      retyped(format)
+          .forEach((was, now) -> {
+            if (!now.canWrite(was)) {
+              int place = to.columns().indexOf(now);
+              sources.set(place, sources.get(place).writtenAs(FormerTypes.nameOf(was)));
+            }
+          });
+      return new Conversion(sources);
+    }
+
+    boolean changesImages(Format format) {
+      return alteration.changesImages() || !retyped(format).isEmpty();
+    }
+
+    private Map<Column, Column> retyped(Format format) {
+      return format.hasAlter() ? Map.of() : alteration.retyped(from, to);
+    }
+  }
 
   private final NavigableMap<Long, Stretch> byLastSeq = new TreeMap<>();
   private final boolean changesImages;
 
   private FormerShapes(Capture present, List<Step> steps) {
     byLastSeq.put(Long.MAX_VALUE, new Stretch(Long.MAX_VALUE, present, image -> image));
+    Format format = present.settings().format();
     Conversion rest = null;
     for (Step step : steps.reversed()) {
-      Conversion own = step.alteration.conversion(step.from.names(), step.to.names());
+      Conversion own = step.conversion(format);
       rest = rest == null ? own : rest.after(own);
       Capture capture = new Capture(step.from, present.placement(), present.settings(), List.of());
       // Where no debezium record lies between two alterations, the earlier replaces the later here.
       byLastSeq.put(step.seq - 1, new Stretch(step.seq - 1, capture, rest));
     }
-    changesImages = steps.stream().anyMatch(step -> step.alteration.changesImages());
+    changesImages = steps.stream().anyMatch(step -> step.changesImages(format));
   }
 
   /** For a lane whose rows have not been altered. */

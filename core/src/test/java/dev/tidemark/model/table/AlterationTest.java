@@ -39,11 +39,11 @@ class AlterationTest {
   }
 
   @Test
-  void aColumnOfAnotherTypeBecomesNull() {
+  void aColumnOfAnotherTypeKeepsItsValues() {
     Shape next = shape("1 id integer", "2 a uuid", "3 b text");
 
     assertThat(convert(between(next).orElseThrow(), next, "7", "x", "y"))
-        .containsExactly("7", null, "y");
+        .containsExactly("7", "x", "y");
   }
 
   @Test
@@ -63,7 +63,7 @@ class AlterationTest {
     Shape next = shape("8 id bigint", "9 c text", "2 b text", "3 a uuid");
     Alteration alteration = Alteration.byNames(OLD, next).orElseThrow();
 
-    assertThat(convert(alteration, next, "7", "x", "y")).containsExactly("7", null, "y", null);
+    assertThat(convert(alteration, next, "7", "x", "y")).containsExactly("7", null, "y", "x");
   }
 
   @Test
@@ -88,19 +88,20 @@ class AlterationTest {
   }
 
   @Test
-  void onlyAFinerDecimalKeepsARetypedColumnsValues() {
-    Shape old = shape("1 id integer", "2 a numeric(9,2)");
+  void onlyAFinerDecimalCanWriteTheValuesOfAnother() {
+    Column old = shape("2 a numeric(9,2)").columns().getFirst();
     Stream<String> types = Stream.of("numeric(9,1)", "numeric(9,4)", "text");
 
-    assertThat(
-            types.filter(type -> {
-              Shape next = shape("1 id integer", "2 a " + type);
-              return Alteration.between(old, next, List.of())
-                  .orElseThrow()
-                  .keepingRetyped(old, next)
-                  .isPresent();
-            }))
+    assertThat(types.filter(type -> shape("2 a " + type).columns().getFirst().canWrite(old)))
         .containsExactly("numeric(9,4)");
+  }
+
+  @Test
+  void unannouncedEachNameKeepsItsValuesAndANewOneHasNone() {
+    Shape next = shape("1 id integer", "2 c text", "3 a text");
+
+    assertThat(convert(Alteration.unannounced(OLD, next), next, "7", "x", "y"))
+        .containsExactly("7", null, "x");
   }
 
   private static Optional<Alteration> between(Shape next, Shape.Added... added) {
