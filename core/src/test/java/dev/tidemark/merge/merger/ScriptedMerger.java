@@ -12,6 +12,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.row.CountedRow;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
@@ -33,6 +34,9 @@ import java.util.Optional;
 public final class ScriptedMerger extends MutedOutput {
   /** The records of tables' topics and of early, each as its kind and its seq. */
   final List<String> records = new ArrayList<>();
+
+  /** Those among them that are not a chunk's rows. */
+  final List<Change> changes = new ArrayList<>();
 
   /** The seq and the early seq of each schema that begins a copy or a shape. */
   final List<List<Long>> schemas = new ArrayList<>();
@@ -102,10 +106,19 @@ public final class ScriptedMerger extends MutedOutput {
     retract(row, new Chunk(Range.ALL, 1, Chunk.of(Range.ALL).toHash()));
   }
 
+  /** Ends a repair with a chunk that has these rows, in this order. */
+  void repair(CountedRow... rows) {
+    stage(List.of(rows), Chunk.of(Range.ALL));
+  }
+
   private void retract(Slice row, Chunk chunk) {
+    stage(List.of(new CountedRow(row, -1)), chunk);
+  }
+
+  private void stage(List<CountedRow> rows, Chunk chunk) {
     List<Segment> segments = new ArrayList<>();
     Segment.Builder builder = new Segment.Builder(segments::add);
-    builder.add(Segment.UNORDERED, row, -1);
+    rows.forEach(row -> builder.add(Segment.UNORDERED, row.image(), row.count()));
     builder.flush();
     staged = Optional.of(segments);
     cover(new Staged(0, 1), chunk);
@@ -173,6 +186,7 @@ public final class ScriptedMerger extends MutedOutput {
     boolean truncate = change.before() == null && change.after() == null;
     records.add((truncate ? "truncate " : "change ") + change.seq());
     Optional.ofNullable(change.origin()).ifPresent(origins::add);
+    changes.add(change);
   }
 
   @Override
