@@ -66,6 +66,8 @@ class MigrationsIT {
           Migration.inSourceOnly(
               "stored", "ALTER TABLE $ ADD twice int GENERATED ALWAYS AS (2 * amount) STORED"),
           new Migration("renamed", "ALTER TABLE $ RENAME note TO label", "ALTER TABLE $ DROP note"),
+          Migration.inSourceOnly(
+              "returned", "ALTER TABLE $ DROP note; ALTER TABLE $ ADD note varchar(20)"),
           Migration.inSourceOnly("emptied", "ALTER TABLE $ DROP note, ADD note varchar(20)"),
           Migration.inBoth(
               "constant_silently", "ALTER TABLE $ ADD lost boolean NOT NULL DEFAULT false"),

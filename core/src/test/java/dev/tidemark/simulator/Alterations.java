@@ -29,8 +29,7 @@ final class Alterations {
     Alteration alteration = lane.alteration();
     require(
         alteration == null
-            || settings.format().hasAlter()
-            || settings.evolvesSilently()
+            || !settings.updatesSinks()
             || (alteration.add().isEmpty()
                 && alteration.rename().entrySet().stream()
                     .allMatch(one -> one.getKey().equals(one.getValue()))

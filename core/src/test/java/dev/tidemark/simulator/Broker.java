@@ -152,7 +152,9 @@ final class Broker {
   private void store(Topics topics, Oracle.Sent sent) {
     committed.add(sent);
     keyOracle.committed(sent, captures.get(sent));
-    judge.committed(shards.indexOf(topics), sent);
+    Oracle.Sent read = sent.asRead();
+    captures.put(read, captures.get(sent));
+    judge.committed(shards.indexOf(topics), read);
   }
 
   /** As the host knows them. */

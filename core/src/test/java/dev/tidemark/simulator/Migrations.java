@@ -39,7 +39,7 @@ final class Migrations {
 
     Migration(Relation table) {
       this.table = table;
-      updatesSinks = !simulation.setup.canTruncate() && !settings(table).evolvesSilently();
+      updatesSinks = settings(table).updatesSinks();
       mayEmpty = !evolves(table) || (!simulation.setup.canTruncate() && !table.keyed);
     }
 
@@ -53,6 +53,7 @@ final class Migrations {
           if (extras > 0) {
             String name = drop(place(Relation.FIXED_COLUMNS));
             add(new Relation.Field(table.newField().id(), name), world.chance(0.5) ? "7" : null);
+            mayRepair |= updatesSinks;
             world.count("column dropped and added under one name");
           }
         }

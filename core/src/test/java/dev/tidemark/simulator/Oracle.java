@@ -5,6 +5,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.FormerValue;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Placement;
@@ -51,6 +52,11 @@ final class Oracle implements Judge {
         RecordFlags ending,
         long number) {
       this(id, placement, early, row, ending, number, null);
+    }
+
+    /** As consumers have it, who see no marks on former values. */
+    Sent asRead() {
+      return new Sent(id, placement, early, row.map(FormerValue::unmarked), ending, number, event);
     }
 
     boolean isGap() {

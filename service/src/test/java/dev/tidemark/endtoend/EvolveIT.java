@@ -123,6 +123,7 @@ class EvolveIT {
           List.of(
               "ADD lost boolean DEFAULT false",
               "RENAME qty TO units",
+              "ADD qty int",
               "ALTER memo TYPE int USING length(memo)",
               "ALTER memo TYPE date USING date '2027-01-01' + memo");
       for (String migration : migrations) {

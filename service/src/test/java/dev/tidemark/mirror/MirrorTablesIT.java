@@ -499,6 +499,25 @@ class MirrorTablesIT {
   }
 
   @Test
+  void aTableThatIsDroppedBeforeARepairHasReplacedItsOldValuesKeepsThemAsText() {
+    keepDropped();
+    Schema old = schema("t", 1, NO_KEY, "1 v text");
+    Schema next = schema("t", 1, NO_KEY, "1 v date");
+    mirror.row(old, 0, 1, "someday");
+    mirror.row(old, 0, 1, "never");
+    mirror.cut(old);
+    mirror.row(next, 0, -1, "someday");
+    mirror.row(next, 0, 1, "2027-01-06");
+    mirror.truncate(next, 0, INCOMPLETE);
+    mirror.stands(next, RETIRED, null);
+    mirror.cut();
+
+    String kept = mirror.rows("SELECT relation FROM tidemark_mirror.dropped").getFirst();
+    assertThat(mirror.rows("TABLE " + kept.substring(1, kept.length() - 1)))
+        .containsExactlyInAnyOrder("(never)", "(2027-01-06)");
+  }
+
+  @Test
   void aKeptPartitionJoinsARootThatHasGainedColumnsButNotOneThatHasRenamedThem() {
     keepDropped();
     Schema narrow = schema("narrow", 1, NO_KEY, "1 n integer");

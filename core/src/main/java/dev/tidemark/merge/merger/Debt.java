@@ -5,6 +5,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Change.Origin;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,8 @@ public record Debt(
             last == null ? 1 : last.ownSeq(),
             false,
             recopy ? Origin.RECOPY : null,
-            relation),
+            relation,
+            List.of()),
         events);
   }
 }

@@ -34,7 +34,10 @@ record Evolution(Alteration alteration, Capture next) {
     Capture old = output.capture();
     return of(old, start.shape(), List.of())
         .map(found -> found.asHeardUnder(old))
-        .or(() -> byKey(old, start));
+        .or(() -> byKey(old, start))
+        .map(found ->
+            new Evolution(
+                found.alteration.notingReused(output.reusedNames(start.shape())), found.next));
   }
 
   /**
@@ -58,7 +61,7 @@ record Evolution(Alteration alteration, Capture next) {
    * learns of a default or a new name only from a repair's updates.
    */
   private Evolution asHeardUnder(Capture old) {
-    if (old.settings().format().hasAlter() || old.settings().evolvesSilently()) {
+    if (!old.settings().updatesSinks()) {
       return this;
     }
     return new Evolution(
@@ -77,7 +80,8 @@ record Evolution(Alteration alteration, Capture next) {
     if (added == null
         || !takesAlterations(lane)
         || !output.capture().shape().equals(known)
-        || logged.wasWiderThan(known)) {
+        || logged.wasWiderThan(known)
+        || !output.reusedNames(logged).isEmpty()) {
       return Optional.empty();
     }
     Shape shape = logged.withLabelsOf(known.columns());

@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Change.Origin;
 import dev.tidemark.output.Lane;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,7 @@ final class LaneOutput {
    * @param left as {@link #isLeft}
    * @param removal as {@link #removal}; null while the rows stand
    * @param debtRelation as {@link Debt#relation}, while that is inherited
+   * @param droppedNames of the columns that its rows have lost, and that a sink may still have
    */
   record Saved(
       @Nullable Capture capture,
@@ -43,7 +48,9 @@ final class LaneOutput {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean left,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin removal,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long debtRelation) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long debtRelation,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<String> droppedNames) {
     static final Saved NEW =
         new Saved(
             null,
@@ -57,7 +64,8 @@ final class LaneOutput {
             1,
             false,
             null,
-            0);
+            0,
+            List.of());
   }
 
   /**
@@ -81,6 +89,7 @@ final class LaneOutput {
   private @Nullable Paid paid;
   private boolean isLeft;
   private @Nullable Origin removal;
+  private List<String> droppedNames;
 
   LaneOutput(ShardContext shard, int index, Saved saved, EventsWriter events) {
     this.events = events;
@@ -96,6 +105,7 @@ final class LaneOutput {
     isLeft = saved.left();
     removal = saved.removal();
     debtRelation = saved.debtRelation();
+    droppedNames = saved.droppedNames();
     Optional.ofNullable(saved.capture()).ifPresent(this::setCapture);
   }
 
@@ -112,7 +122,8 @@ final class LaneOutput {
         ownSeq,
         isLeft,
         removal,
-        isInherited() ? debtRelation : 0);
+        isInherited() ? debtRelation : 0,
+        droppedNames);
   }
 
   /** Whether the lane has a schema for its topic. Before that, the topic may be someone else's. */
@@ -400,9 +411,23 @@ final class LaneOutput {
   /** Gives its rows the columns of the capture that follows. */
   void alter(Evolution evolution) {
     setCapture(evolution.next());
+    if (capture().settings().updatesSinks()) {
+      List<String> names = capture().shape().names();
+      droppedNames =
+          Stream.concat(droppedNames.stream(), evolution.alteration().drop().stream())
+              .filter(name -> !names.contains(name))
+              .toList();
+    }
     if (!evolution.alteration().isEmpty()) {
       emitter.alter(lane(), evolution.alteration());
     }
+  }
+
+  /** Those of this shape's columns under whose names a sink may have an earlier one's values. */
+  List<String> reusedNames(Shape shape) {
+    return droppedNames.isEmpty() || !capture().settings().updatesSinks()
+        ? List.of()
+        : shape.names().stream().filter(droppedNames::contains).toList();
   }
 
   /** Passes the source's own {@code TRUNCATE} on, in a format that has truncates. */
@@ -545,6 +570,7 @@ final class LaneOutput {
     inherited = null;
     removal = null;
     emitter.countAfresh();
+    droppedNames = List.of();
     rows = Rows.NONE;
     count = new Count.Exact();
   }

@@ -299,6 +299,7 @@ final class SourceChanges {
     boolean sameRows =
         !imagesChanged
             && shape.continues(old.shape())
+            && output.reusedNames(shape).isEmpty()
             && !Codecs.changesKeys(old, old.with(attached, List.of()));
     boolean leaves = output.isStarted() && output.capture().isLeftBy(shape);
     Fingerprint fingerprint = lane.fingerprint();

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record FormerValue(String type, Slice text) {
   private static final Slice PREFIX = Slice.utf8("\0was:");
 
+  /** What a sink may have kept of an earlier column of that name. A record has NULL for it. */
+  public static final FormerValue UNKNOWN = new FormerValue("unknown", Slice.utf8(""));
+
   /** Null for any other cell. */
   public static @Nullable FormerValue in(Slice cell) {
     byte[] bytes = cell.array();
@@ -36,14 +39,17 @@ public record FormerValue(String type, Slice text) {
   /** The image as a record has it, with each former value's bare text. Digests are of that. */
   public static Slice unmarked(Slice image) {
     ByteWriter bare = new ByteWriter(image.length());
+    int kept = 0;
     for (Slice cell : Image.cells(image)) {
       FormerValue value = cell == null ? null : in(cell);
-      bare.writeSized(value == null ? cell : value.text);
+      Slice text = value == null ? cell : value.equals(UNKNOWN) ? null : value.text;
+      bare.writeSized(text);
+      kept = text == null ? kept : bare.length();
     }
-    return bare.slice();
+    return new Slice(bare.array(), 0, kept);
   }
 
-  Slice cell() {
+  public Slice cell() {
     ByteWriter cell = new ByteWriter(PREFIX.length() + type.length() + text.length() + 1);
     cell.write(PREFIX);
     cell.write(Slice.utf8(type));

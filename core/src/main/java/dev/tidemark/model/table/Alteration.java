@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * What a change of columns does to each row that consumers hold: it drops, then renames all at
  * once, then adds. See journal/evolve.md.
  *
- * @param rename gives a column its own name if it keeps its values in another place or type
+ * @param rename gives a column its own name if it keeps its values in another place or type, or if
+ *     it is new and a sink may have the values of an earlier one under that name
  * @param add the source's text for each new column that is not NULL
  */
 public record Alteration(List<String> drop, Map<String, String> rename, Map<String, String> add) {
@@ -111,6 +112,13 @@ public record Alteration(List<String> drop, Map<String, String> rename, Map<Stri
   public Alteration notingRetyped(Shape old, Shape next) {
     Map<String, String> renamed = new LinkedHashMap<>(rename);
     retyped(old, next).forEach((was, now) -> renamed.put(was.name(), now.name()));
+    return new Alteration(drop, renamed, add);
+  }
+
+  /** For new columns under whose names a sink may have values already. */
+  public Alteration notingReused(List<String> names) {
+    Map<String, String> renamed = new LinkedHashMap<>(rename);
+    names.forEach(name -> renamed.put(name, name));
     return new Alteration(drop, renamed, add);
   }
 

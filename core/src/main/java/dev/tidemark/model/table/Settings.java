@@ -83,6 +83,11 @@ public record Settings(
         format, false, false, false, false, false, false, null, false, false, false, false);
   }
 
+  /** Whether its rows are altered, and consumers learn of that only by a repair's updates. */
+  public boolean updatesSinks() {
+    return evolves && !evolvesSilently && !format.hasAlter();
+  }
+
   public Settings withIgnoresDrops(boolean ignores) {
     return with(ignores, pipeline, plainKeys, evolves, keyTypes);
   }

@@ -72,7 +72,7 @@ final class DebeziumDecoder implements Consumer<Slice> {
     Slice bare =
         rows.apply(former)
             .read(new JsonScanner(beforeJson), texts(in, EnvelopeFields.BEFORE_TEXT), image);
-    Slice before = bare == null ? null : former.marked(bare);
+    Slice before = bare == null ? null : former.marked(bare, columnsByName.size());
     Slice after =
         rows.apply(FormerTypes.NONE)
             .read(new JsonScanner(afterJson), texts(in, EnvelopeFields.AFTER_TEXT), image);

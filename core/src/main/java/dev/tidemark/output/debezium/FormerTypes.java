@@ -90,12 +90,15 @@ public record FormerTypes(Map<Integer, String> byPlace) {
   }
 
   /** Undoes {@link FormerValue#unmarked}. */
-  Slice marked(Slice image) {
+  Slice marked(Slice image, int columns) {
     return isEmpty()
         ? image
         : new Conversion(
-                IntStream.range(0, Image.cells(image).size())
-                    .mapToObj(place -> new Conversion.Source(place, null, byPlace.get(place)))
+                IntStream.range(0, columns)
+                    .mapToObj(place ->
+                        FormerValue.UNKNOWN.type().equals(byPlace.get(place))
+                            ? new Conversion.Source(-1, FormerValue.UNKNOWN.cell())
+                            : new Conversion.Source(place, null, byPlace.get(place)))
                     .toList())
             .apply(image);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Conversion;
+import dev.tidemark.model.row.FormerValue;
 import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
@@ -51,6 +52,12 @@ public final class FormerShapes {
               sources.set(place, sources.get(place).writtenAs(FormerTypes.nameOf(was)));
             }
           });
+      for (String name : alteration.rename().keySet()) {
+        if (!from.names().contains(name)) {
+          sources.set(
+              to.names().indexOf(name), new Conversion.Source(-1, FormerValue.UNKNOWN.cell()));
+        }
+      }
       return new Conversion(sources);
     }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
@@ -15,6 +16,8 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
@@ -108,6 +111,18 @@ class EventsForKeyedSinksTest {
     Placement second = eventsOf(config, place(config, "scans_2", 1, 2));
 
     assertThat(first.partition(0)).isEqualTo(second.partition(0));
+  }
+
+  @Test
+  void aDetachedPartitionsEventAndItsTombstoneHaveTheHeaderThatTheFilterGoesBy() {
+    Config config = config("tombstones = true");
+    Capture leaf = leaf(config, 11);
+    Recorder topic = new Recorder(requireNonNull(leaf.events()).capture(leaf));
+
+    topic.splitter.change(
+        new Change(1, 9, Samples.image("1"), null, 7, 1, Change.Origin.DETACHED), RecordFlags.LAST);
+
+    assertThat(topic.records).map(record -> record.headers().get("gap_to")).containsExactly(9L, 9L);
   }
 
   @Test
