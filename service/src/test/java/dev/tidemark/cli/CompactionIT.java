@@ -260,7 +260,7 @@ class CompactionIT extends OnGuardedKafka {
   @Test
   void alteredRowsAreVerifiedAndRepairedFromTheRecordsThatAreLeft() throws Exception {
     table("few", 200);
-    configure(NODE, COMPACT);
+    configure(NODE, COMPACT, "[tables.'public.few']", "on_schema_change = 'evolve_silently'");
     up();
     operator.ok("status", "--wait-live=60");
     sql("ALTER TABLE few ADD flag boolean DEFAULT false, ADD gone int DEFAULT 1");
