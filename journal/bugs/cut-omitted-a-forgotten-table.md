@@ -4,7 +4,7 @@
 
 **Seen.** One cut lacked the table and its rows, and the next had them.
 
-**Cause.** A round takes its lanes from the reports, and only then waits for the schemas topic. It was not told if that brought the last report of a lane which it did not know.
+**Cause.** A round takes its lanes from the reports, and only then waits for the schemas topic. It was not told if that brought the last report of a lane which it did not know, or a further gap of one.
 
 **Fix.** Such a report, at or below the round's position, has the round begun again. It has delivered nothing by then.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None for a table whose retirement was in a report.
 
-**Test.** `UnstartedTableTest.aCutListsATableWhoseLastReportIsFetchedAfterTheShardsReports` forces that order, and failed before. `-Dseed=N` now gives the client's scripted tests another order of fetches.
+**Test.** `UnstartedTableTest.aCutListsATableWhoseLastReportIsFetchedAfterTheShardsReports` forces that order, and failed before. So does `EventsTest.aForgottenTableCanStillGetAGap`, which had failed with three of six other seeds. `-Dseed=N` now gives the client's scripted tests another order of fetches.

@@ -29,6 +29,7 @@ record Target(
             .noneMatch(known ->
                 known.id().equals(last.id())
                     && known.seq() >= last.seq()
-                    && known.earlySeq() >= last.earlySeq());
+                    && known.earlySeq() >= last.earlySeq()
+                    && known.gapPos() >= last.gapPos());
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** What a consumer of events gets, and in which order. */
@@ -286,10 +287,14 @@ class EventsTest {
     script.report();
     script.open(wanted().events());
     script.drain();
+    TopicPartition schemas = new TopicPartition("p.schemas", 0);
+    script.topics.stalled.add(schemas);
     dropped.gapPos = 5;
     dropped.forget();
     script.pos++;
     script.report();
+    script.drain();
+    script.topics.stalled.remove(schemas);
     script.drain();
     assertThat(script.position("s.dropped").gapPos()).hasValue(5);
   }
