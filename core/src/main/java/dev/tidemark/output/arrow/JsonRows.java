@@ -14,6 +14,8 @@ final class JsonRows {
   /** {@code label} is the quoted name and its colon. */
   private record Member(Slice label, Field.Type type, Vector vector, List<Member> children) {}
 
+  private static final Slice ALTER = Slice.utf8("\"alter\":");
+
   private JsonRows() {}
 
   static List<String> of(ByteReader in) {
@@ -21,6 +23,11 @@ final class JsonRows {
     Messages.Layout layout = Messages.readBatch(Messages.next(in));
     List<Member> members =
         members(fields, List.of(Vector.readAll(Field.flatten(fields), layout, in)).iterator());
+    if (members.getLast().label().equals(ALTER)) {
+      // The json format has them right after the images.
+      int afterImages = fields.stream().map(Field::name).toList().indexOf("after") + 1;
+      members.add(afterImages, members.removeLast());
+    }
     List<String> lines = new ArrayList<>();
     ByteWriter out = new ByteWriter(512);
     for (int row = 0; row < layout.rows(); row++) {
@@ -50,8 +57,14 @@ final class JsonRows {
         if (out.length() > start) {
           out.writeByte(',');
         }
-        out.write(member.label());
-        writeValue(out, member, row);
+        if (!isImage && member.label().equals(ALTER)) {
+          // Its text is an object with the members that a json record has as its own.
+          Slice text = member.vector().textAt(row);
+          out.write(new Slice(text.array(), text.offset() + 1, text.length() - 2));
+        } else {
+          out.write(member.label());
+          writeValue(out, member, row);
+        }
       }
     }
     out.writeByte('}');

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Alteration;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
@@ -83,8 +84,11 @@ class ArrowCodecTest {
           RecordFlags.MORE);
       each.splitter.change(
           new Change(5, 9, null, null, 0, 0, Change.Origin.REPAIR), RecordFlags.EXACT);
+      each.splitter.change(
+          Change.altering(6, 9, new Alteration(List.of("x"), Map.of("y", "z"), Map.of())),
+          RecordFlags.LAST);
       each.splitter.rows(
-          new CopiedRows(6, 10, 0, Samples.segments(3, Samples.images(1_000)).getFirst(), false),
+          new CopiedRows(7, 10, 0, Samples.segments(3, Samples.images(1_000)).getFirst(), false),
           RecordFlags.LAST);
     }
     List<String> lines = new ArrayList<>();
