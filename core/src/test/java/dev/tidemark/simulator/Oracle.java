@@ -24,7 +24,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks P1 to P3 on everything that any merger sends or commits. */
 final class Oracle implements Judge {
@@ -211,8 +213,8 @@ final class Oracle implements Judge {
   /** What those were when Kafka was restored. A new-epoch under way may have read them before. */
   private final Map<LaneId, Long> undoneEarlySeqs = new HashMap<>();
 
-  /** Each debezium lane's last record among those that a restore of Kafka has taken back. */
-  private final Map<LaneId, Sent> undone = new HashMap<>();
+  /** For each loss by Kafka and each debezium lane, the records that it has taken back. */
+  private final List<List<Sent>> undone = new ArrayList<>();
 
   private final EventOracle events;
   private final OrderOracle order;
@@ -395,7 +397,8 @@ final class Oracle implements Judge {
     return sent.isGap()
         ? isExplained
             // That of a table which has ended with a lost history lies below any namesake's.
-            || excuses.isBase(sent.id().table(), sent.row().seq())
+            || (sent.event().gap().from() == 0
+                && excuses.isBase(sent.id().table(), sent.row().seq()))
             || togglesEvents
             || excuses.hasEverLost(shard)
             || excuses.hasBeenCopiedAfresh(sent.id().table())
@@ -668,16 +671,19 @@ final class Oracle implements Judge {
   void healed() {
     events.healed();
     arrivals.healed();
-    undone.forEach((id, last) ->
-        require(
-            emptiedSinks.hasTaken(last, Long.MAX_VALUE)
-                // A replay has made the lost records again.
-                || records(id).stream().map(Sent::row).anyMatch(last.row()::equals)
-                || records(id).stream()
-                    .map(Sent::row)
-                    .anyMatch(row -> row.op() == Op.TRUNCATE && row.seq() > last.row().seq()),
-            "nobody was asked to empty a sink that has read what Kafka has lost: %s",
-            last));
+    for (List<Sent> lost : undone) {
+      Sent last = lost.getLast();
+      Set<OutputRow> present =
+          records(last.id()).stream().map(Sent::row).collect(Collectors.toSet());
+      require(
+          emptiedSinks.hasTaken(last, Long.MAX_VALUE)
+              // A replay has made the lost records again.
+              || lost.stream().map(Sent::row).allMatch(present::contains)
+              || present.stream()
+                  .anyMatch(row -> row.op() == Op.TRUNCATE && row.seq() > last.row().seq()),
+          "nobody was asked to empty a sink that has read what Kafka has lost: %s",
+          last);
+    }
   }
 
   /**
@@ -701,7 +707,12 @@ final class Oracle implements Judge {
       steps.forEach(Runnable::run);
       ahead.forEach((id, was) -> {
         if (!canTruncate && was.seq > mirror(id).seq && !was.records.isEmpty()) {
-          undone.put(id, was.records.getLast());
+          long kept = mirror(id).seq;
+          undone.add(
+              Stream.concat(
+                      was.records.stream().filter(sent -> sent.row().seq() > kept),
+                      Stream.of(was.records.getLast()))
+                  .toList());
         }
       });
     };
