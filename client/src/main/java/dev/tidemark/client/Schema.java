@@ -12,6 +12,8 @@ import java.util.List;
  * @param identity stays through a rename or a move, and differs for a later table of the same name.
  *     It is the source's id for the table with the epoch in which that holds, or the name if a
  *     release before 0.8.0 described it.
+ * @param ancestors the source's ids for the tables that it has {@code INHERITS} from, at any depth.
+ *     A table's id is its identity up to any {@code @}.
  */
 public record Schema(
     String table,
@@ -21,7 +23,21 @@ public record Schema(
     List<Column> columns,
     List<String> key,
     int lanes,
-    String identity) {
+    String identity,
+    List<Long> ancestors) {
+  /** For a table that inherits from none. */
+  public Schema(
+      String table,
+      String schemaName,
+      String tableName,
+      long pos,
+      List<Column> columns,
+      List<String> key,
+      int lanes,
+      String identity) {
+    this(table, schemaName, tableName, pos, columns, key, lanes, identity, List.of());
+  }
+
   /** For a table that is known only by its name. */
   public Schema(
       String table,
@@ -46,7 +62,7 @@ public record Schema(
   }
 
   Schema withIdentity(String other) {
-    return new Schema(table, schemaName, tableName, pos, columns, key, lanes, other);
+    return new Schema(table, schemaName, tableName, pos, columns, key, lanes, other, ancestors);
   }
 
   /**

@@ -47,6 +47,7 @@ final class Schemas {
       return one.columns().equals(other.columns())
           && one.key().equals(other.key())
           && one.identity().equals(other.identity())
+          && one.ancestors().equals(other.ancestors())
           && one.lanes() == other.lanes();
     }
   }
@@ -165,7 +166,8 @@ final class Schemas {
         distinctColumns.computeIfAbsent(columns, first -> first),
         shape.list("key", String.class),
         json.has("lanes") ? (int) json.number("lanes") : 1,
-        identity(json));
+        identity(json),
+        json.has("ancestors") ? json.list("ancestors", Long.class) : List.of());
   }
 
   /** A restore can give an id to another table, so an id holds only within its epoch. */

@@ -102,6 +102,9 @@ public final class SchemaJson {
           .parents()
           .forEach(one -> parents.addObject().put("schema", one.schema()).put("name", one.table()));
     }
+    if (attachment != null && !attachment.ancestors().isEmpty()) {
+      attachment.ancestors().forEach(json.putArray("ancestors")::add);
+    }
   }
 
   /** A lane that an earlier release has started tells it only once DDL has changed its table. */

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores parcels, and commits at each bookmark. After any exception, only a new one can go on. */
@@ -185,9 +186,15 @@ final class Applier {
         table(root.toString());
       }
     }
+    Map<String, List<Name>> ancestors = Inheritance.ancestorsAt(cut);
     List<Member> members = new ArrayList<>();
-    tables.forEach(
-        (name, table) -> members.add(new Member(table, positionOf(table, cut), roots.get(name))));
+    tables.forEach((name, table) ->
+        members.add(
+            new Member(
+                table,
+                positionOf(table, cut),
+                roots.get(name),
+                ancestors.getOrDefault(name, List.of()))));
     return members;
   }
 
@@ -327,11 +334,12 @@ final class Applier {
     MirrorTable lost = table(name);
     shop.records().disinherit(name);
     lost.holdings.lanes().forEach(rows -> PendingRows.drop(shop.database(), rows));
-    Optional.ofNullable(lost.holdings.storage())
-        .map(Storage::parent)
-        .map(root -> table(root.toString()))
-        .ifPresent(root -> root.status = root.status.then(TableStatus.WAITING, null, lastCut));
-    lost.holdings = lost.holdings.with(null).withLanes(List.of());
+    Stream.concat(
+            Optional.ofNullable(lost.holdings.storage()).map(Storage::parent).stream(),
+            lost.holdings.ancestors().stream())
+        .map(above -> table(above.toString()))
+        .forEach(above -> above.status = above.status.then(TableStatus.WAITING, null, lastCut));
+    lost.holdings = lost.holdings.with(null).withLanes(List.of()).inheriting(null);
     lost.status = TableStatus.NEW;
     dropped.releaseFrom(Name.parse(name));
     for (MirrorTable table : tables.values()) {

@@ -103,19 +103,28 @@ final class Ddl {
     if (Objects.equals(former, root)) {
       return table;
     }
-    // Someone may have dropped or renamed that root.
-    String inherits =
-        "EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ?::regclass AND inhparent = to_regclass(?))";
-    if (former != null
-        && table.shop().database().holds(inherits, table.storage().name().sql(), former.sql())) {
-      lock(table, former);
-      alter(table, "NO INHERIT " + former.sql());
+    if (former != null) {
+      disinherit(table, former);
     }
     if (root != null) {
-      lock(table, root);
-      alter(table, "INHERIT " + root.sql());
+      inherit(table, root);
     }
     return table.with(table.storage().under(root));
+  }
+
+  static void inherit(StoredTable table, Name parent) {
+    lock(table, parent);
+    alter(table, "INHERIT " + parent.sql());
+  }
+
+  /** Someone may have dropped or renamed that parent. */
+  static void disinherit(StoredTable table, Name parent) {
+    String inherits =
+        "EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ?::regclass AND inhparent = to_regclass(?))";
+    if (table.shop().database().holds(inherits, table.storage().name().sql(), parent.sql())) {
+      lock(table, parent);
+      alter(table, "NO INHERIT " + parent.sql());
+    }
   }
 
   /** Returns false if a view or another table depends on it. */
@@ -143,7 +152,7 @@ final class Ddl {
     alter(table, "RENAME %s TO %s".formatted(Sql.quote(column), Sql.quote(to)));
   }
 
-  private static void alter(StoredTable table, String action) {
+  static void alter(StoredTable table, String action) {
     table.run("ALTER TABLE " + table.storage().name().sql() + " " + action);
   }
 }

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Finds the names that must change together: a root with its partitions, between which rows move,
- * and the two names of a renamed table.
+ * Finds the names that must change together: a root with its partitions, between which rows move, a
+ * parent with its children, and the two names of a renamed table.
  */
 final class Groups {
   private record Identity(String id) {}
@@ -37,6 +37,8 @@ final class Groups {
     Holdings holdings = member.table().holdings;
     Optional.ofNullable(member.root()).ifPresent(root -> join(name, root.toString()));
     Optional.ofNullable(member.parent()).ifPresent(root -> join(name, root.toString()));
+    member.ancestors().forEach(ancestor -> join(name, ancestor.toString()));
+    holdings.ancestors().forEach(ancestor -> join(name, ancestor.toString()));
     if (holdings.haveEndedLanes()) {
       Optional.ofNullable(holdings.lastRoot()).ifPresent(root -> join(name, root.toString()));
     }

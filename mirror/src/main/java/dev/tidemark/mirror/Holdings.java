@@ -19,14 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param lastRoot the latest root that a table of this name has had
  * @param releasedNames by name, the latest position at which a column was dropped, or renamed from
  *     it. A root has those of its partitions.
+ * @param heritage null unless its table is a child by {@code INHERITS}
  */
 record Holdings(
     @Nullable Storage storage,
     List<LaneRows> lanes,
     @Nullable Name lastRoot,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, Long> releasedNames) {
-  static final Holdings NONE = new Holdings(null, List.of(), null, Map.of());
+        Map<String, Long> releasedNames,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Heritage heritage) {
+  static final Holdings NONE = new Holdings(null, List.of(), null, Map.of(), null);
 
   Optional<LaneRows> open(int lane) {
     return lanes.stream().filter(rows -> rows.lane() == lane && rows.end() == null).findFirst();
@@ -52,21 +54,29 @@ record Holdings(
   }
 
   Holdings with(@Nullable Storage other) {
-    return new Holdings(other, lanes, lastRoot, releasedNames);
+    return new Holdings(other, lanes, lastRoot, releasedNames, heritage);
   }
 
   Holdings withLanes(List<LaneRows> others) {
-    return new Holdings(storage, others, lastRoot, releasedNames);
+    return new Holdings(storage, others, lastRoot, releasedNames, heritage);
   }
 
   Holdings under(@Nullable Name root) {
-    return root == null ? this : new Holdings(storage, lanes, root, releasedNames);
+    return root == null ? this : new Holdings(storage, lanes, root, releasedNames, heritage);
+  }
+
+  Holdings inheriting(@Nullable Heritage other) {
+    return new Holdings(storage, lanes, lastRoot, releasedNames, other);
+  }
+
+  List<Name> ancestors() {
+    return heritage == null ? List.of() : heritage.ancestors();
   }
 
   Holdings releasing(Collection<String> names, long pos) {
     Map<String, Long> all = new TreeMap<>(releasedNames);
     names.forEach(name -> all.merge(name, pos, Math::max));
-    return new Holdings(storage, lanes, lastRoot, all);
+    return new Holdings(storage, lanes, lastRoot, all, heritage);
   }
 
   /** Null stands for no lane, in order to add or remove one. */

@@ -1,6 +1,7 @@
 package dev.tidemark.mirror;
 
 import dev.tidemark.client.TablePosition;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position null if the cut does not list it, as for a root
  * @param root the one that it belongs under, if the mirror has that
+ * @param ancestors the tables of the mirror that it is to inherit from, if it is no partition
  */
-record Member(MirrorTable table, @Nullable TablePosition position, @Nullable Name root) {
+record Member(
+    MirrorTable table,
+    @Nullable TablePosition position,
+    @Nullable Name root,
+    List<Name> ancestors) {
 
   boolean isExact() {
     return position != null && position.exact() && position.schema().isPresent();

@@ -88,18 +88,36 @@ public final class MirrorSnapshot implements AutoCloseable {
         .map(storage -> storage.layout().names());
   }
 
-  /** The table that it inherits from in the target. */
+  /** The table that it inherits from in the target, other than as a child by {@code INHERITS}. */
   public Optional<String> root(String name) {
-    return database
-        .list(
-            row -> new Name(row.getString(1), row.getString(2)).toString(),
-            """
-            SELECT nspname, relname FROM pg_inherits JOIN pg_class c ON c.oid = inhparent
-            JOIN pg_namespace n ON n.oid = relnamespace WHERE inhrelid = ?::regclass
-            """,
-            Name.parse(name).sql())
-        .stream()
+    return parentsOf(name).stream()
+        .filter(parent -> !ancestorsOf(name).contains(parent))
+        .map(Name::toString)
         .findFirst();
+  }
+
+  /** The parents by {@code INHERITS} from which someone has parted it in the target. */
+  public List<String> lostAncestors(String name) {
+    List<Name> parents = parentsOf(name);
+    return ancestorsOf(name).stream()
+        .filter(one -> !parents.contains(one))
+        .map(Name::toString)
+        .toList();
+  }
+
+  private List<Name> ancestorsOf(String name) {
+    Records.Saved table = tables.get(name);
+    return table == null ? List.of() : table.holdings().ancestors();
+  }
+
+  private List<Name> parentsOf(String name) {
+    return database.list(
+        row -> new Name(row.getString(1), row.getString(2)),
+        """
+        SELECT nspname, relname FROM pg_inherits JOIN pg_class c ON c.oid = inhparent
+        JOIN pg_namespace n ON n.oid = relnamespace WHERE inhrelid = ?::regclass
+        """,
+        Name.parse(name).sql());
   }
 
   /** A sentence for each reason why a query of this root gives other rows than it should. */

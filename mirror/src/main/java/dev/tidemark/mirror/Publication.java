@@ -22,9 +22,11 @@ final class Publication {
   private final DroppedTables dropped;
   private final KeptPartitions kept;
   private final List<Member> members;
-  private final Map<String, Member> byName = new HashMap<>();
+  private final Map<String, Member> byName = new LinkedHashMap<>();
 
   private final Map<Name, RootChange> changes = new HashMap<>();
+
+  private final Inheritance inheritance;
 
   private boolean movesTables;
 
@@ -40,6 +42,7 @@ final class Publication {
     this.members = members;
     this.kept = kept;
     members.forEach(member -> byName.put(member.table().name, member));
+    inheritance = new Inheritance(shop, byName);
     movesTables = byName.keySet().stream().anyMatch(rootsOfLive::contains);
   }
 
@@ -61,6 +64,7 @@ final class Publication {
 
   boolean hasWork() {
     return movesTables
+        || inheritance.hasWork()
         || members.stream()
             .anyMatch(member -> !member.table().buffered().isEmpty() || isStale(member));
   }
@@ -80,6 +84,7 @@ final class Publication {
   }
 
   void run() {
+    inheritance.part();
     for (Member member : members) {
       lastRootOf(member).ifPresent(root -> passReleasedNames(member.table(), root));
     }
@@ -111,6 +116,7 @@ final class Publication {
     if (movesTables) {
       arrange();
     }
+    inheritance.join();
   }
 
   private Optional<MirrorTable> lastRootOf(Member member) {

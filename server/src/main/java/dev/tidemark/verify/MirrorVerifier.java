@@ -229,6 +229,9 @@ public final class MirrorVerifier {
 
   private void checkRoot(
       MirrorSnapshot mirror, Open table, Map<String, List<String>> ofRoots, List<String> flaws) {
+    mirror
+        .lostAncestors(table.name())
+        .forEach(parent -> flaws.add("it no longer inherits from " + parent + " in the mirror"));
     Optional<String> root = rootOf(table.listing);
     Optional<String> found = mirror.root(table.name());
     if (!found.equals(root)) {

@@ -2,7 +2,6 @@ package dev.tidemark.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Sources;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
@@ -275,16 +274,27 @@ class MirrorIT {
   }
 
   @Test
-  @KnownIssue("the topics do not say which tables inherit from another")
   void aParentByInheritanceHasItsChildrensRows() {
     server.execute(
-        "CREATE TABLE years (n int); CREATE TABLE year_1 () INHERITS (years); INSERT INTO year_1 VALUES (1)");
+        "CREATE TABLE years (n int); CREATE TABLE year_1 () INHERITS (years); INSERT INTO year_1 VALUES (1)",
+        "CREATE TABLE unmirrored (); CREATE TABLE month_1 (n int) INHERITS (unmirrored); INSERT INTO month_1 VALUES (2)");
+    for (String table : List.of("years", "year_1", "month_1")) {
+      server.execute("ALTER TABLE " + table + " REPLICA IDENTITY FULL");
+    }
     try (TestMirror mirror = new TestMirror(rig, "inheriting")) {
-      mirror.start("public.years", "public.year_1");
-      mirror.await("SELECT count(*) FROM tidemark_mirror.tables WHERE exact", "2");
+      mirror.start("public.years", "public.year_1", "public.month_1");
+      mirror.await("SELECT count(*) FROM tidemark_mirror.tables WHERE exact", "3");
       assertThat(mirror.query("SELECT count(*) FROM years")).isEqualTo("1");
+
+      server.execute("ALTER TABLE unmirrored ADD n int; ALTER TABLE unmirrored INHERIT year_1");
+      mirror.await("SELECT sum(n) FROM years", "3");
+      server.execute("ALTER TABLE years RENAME n TO m; ALTER TABLE years ADD n int DEFAULT 10");
+      mirror.await("SELECT sum((to_jsonb(y) ->> 'n')::int) FROM years y", "20");
+      server.execute("ALTER TABLE year_1 NO INHERIT years; INSERT INTO years VALUES (7)");
+      mirror.await("SELECT sum(m) FROM years", "7");
+      assertThat(mirror.query("SELECT sum(m) FROM year_1")).isEqualTo("3");
     } finally {
-      server.execute("DROP TABLE years CASCADE");
+      server.execute("DROP TABLE years, year_1, unmirrored CASCADE");
     }
   }
 

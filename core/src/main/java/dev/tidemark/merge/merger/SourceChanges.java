@@ -319,7 +319,9 @@ final class SourceChanges {
   private static void redefine(LaneState lane, Shape shape, boolean fitsEmittedRows) {
     Capture old = lane.table().capture();
     LaneOutput output = lane.output;
-    boolean hasOtherParents = !shape.parents().equals(old.shape().parents());
+    boolean hasOtherParents =
+        !shape.parents().equals(old.shape().parents())
+            || !shape.ancestors().equals(old.shape().ancestors());
     if (!shape.equals(old.shape()) || hasOtherParents) {
       Capture next =
           old.with(

@@ -16,6 +16,8 @@ import java.util.List;
  * @param keyed whether the root has a primary key. If not, two leaves may hold the same key.
  * @param parents their names where the log shows this, the nearest first. A rename changes no
  *     bounds, so they do not count when two are compared.
+ * @param ancestors for a table that is no partition, the relations that it inherits from, at any
+ *     depth. They concern only consumers, and do not count either.
  */
 public record Attachment(
     long root,
@@ -23,15 +25,26 @@ public record Attachment(
     boolean catchAll,
     boolean keyed,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<TableName> parents) {
+        List<TableName> parents,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Long> ancestors) {
   public static final Attachment NONE = new Attachment(0, "", false, false);
 
   public Attachment(long root, String stamp, boolean catchAll, boolean keyed) {
     this(root, stamp, catchAll, keyed, List.of());
   }
 
+  public Attachment(
+      long root, String stamp, boolean catchAll, boolean keyed, List<TableName> parents) {
+    this(root, stamp, catchAll, keyed, parents, List.of());
+  }
+
   public Attachment under(List<TableName> names) {
-    return new Attachment(root, stamp, catchAll, keyed, names);
+    return new Attachment(root, stamp, catchAll, keyed, names, ancestors);
+  }
+
+  public Attachment inheriting(List<Long> relations) {
+    return new Attachment(root, stamp, catchAll, keyed, parents, relations);
   }
 
   Attachment withKeyed(boolean isKeyed) {

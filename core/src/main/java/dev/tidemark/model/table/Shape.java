@@ -85,6 +85,11 @@ public record Shape(
     return attachment == null ? List.of() : attachment.parents();
   }
 
+  /** As in {@link Attachment}. */
+  public List<Long> ancestors() {
+    return attachment == null ? List.of() : attachment.ancestors();
+  }
+
   public List<String> names() {
     return columns.stream().map(Column::name).toList();
   }

@@ -28,6 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param closed whether Tidemark's role may not use its schema
  * @param oddMoney whether the describing session's currency lacks two decimals
  * @param parents the tables that it is a partition of, the nearest first
+ * @param ancestors as in {@link Attachment}
  * @param attachments by relation, for partitions; null if a message does not say
  */
 public record Definition(
@@ -42,6 +43,7 @@ public record Definition(
     boolean oddMoney,
     boolean closed,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableName> parents,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> ancestors,
     @Nullable Map<Long, Attachment> attachments,
     List<Attribute> attributes,
     List<Index> indexes) {
@@ -95,6 +97,7 @@ public record Definition(
         oddMoney,
         shutOut,
         parents,
+        ancestors,
         attachments,
         attributes.stream().map(change).toList(),
         indexes);
@@ -194,7 +197,10 @@ public record Definition(
         .withAttachment(
             attachments == null
                 ? null
-                : attachments.getOrDefault(relation, Attachment.NONE).under(parents));
+                : attachments
+                    .getOrDefault(relation, Attachment.NONE)
+                    .under(parents)
+                    .inheriting(ancestors));
   }
 
   private Optional<String> firstCaptured(Set<String> denied, Predicate<Attribute> test) {

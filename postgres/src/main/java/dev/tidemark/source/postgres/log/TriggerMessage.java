@@ -73,6 +73,7 @@ record TriggerMessage(
         definition.oddMoney(),
         definition.closed(),
         parents == null ? definition.parents() : parents,
+        definition.ancestors(),
         attachments == null ? definition.attachments() : attachments,
         definition.attributes(),
         definition.indexes());

@@ -87,6 +87,11 @@ BEGIN
       FROM pg_partition_ancestors(c.oid) WITH ORDINALITY above
       JOIN pg_class p ON p.oid = relid JOIN pg_namespace s ON s.oid = p.relnamespace
       WHERE ordinality > 1 ORDER BY ordinality) END,
+    'ancestors', CASE WHEN c.relispartition THEN '{}' ELSE ARRAY(
+      WITH RECURSIVE line (member) AS (
+        SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid
+        UNION SELECT inhparent FROM line JOIN pg_inherits ON inhrelid = member)
+      SELECT member::bigint FROM line ORDER BY 1) END,
     'attachments', CASE WHEN c.relispartition THEN @name@.attachments(ARRAY[c.oid]) ELSE '{}' END,
     'attributes', (
       SELECT coalesce(json_agg(json_build_object(
