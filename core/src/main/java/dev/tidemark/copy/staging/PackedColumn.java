@@ -110,23 +110,25 @@ final class PackedColumn {
         continue;
       }
       int[] cells = Arrays.copyOfRange(starts, firsts[length], firsts[length + 1]);
+      long[] words = new long[cells.length];
       int[] sums = new int[cells.length];
       long values = 1;
       long varying = 0;
-      for (int place = 0; place < length; place++, varying >>>= Byte.SIZE) {
-        varying = place % Long.BYTES == 0 ? varyingBits(cells, place) : varying;
-        if ((varying & 0xFF) == 0) {
+      for (int place = 0; place < length; place++) {
+        int shift = place % Long.BYTES * Byte.SIZE;
+        varying = shift == 0 ? loadWords(cells, place, words) : varying;
+        if ((varying >>> shift & 0xFF) == 0) {
           alphabets.writeByte(0);
           alphabets.writeByte(text[cells[0] + place]);
           continue;
         }
-        int size = writeAlphabet(cells, place, digits, alphabets);
+        int size = writeAlphabet(words, shift, digits, alphabets);
         if (values * size > MOST_VALUES) {
           writeNumbers(sums, values, numbers);
           values = 1;
         }
         values *= size;
-        addDigits(cells, place, digits, size, sums);
+        addDigits(words, shift, digits, size, sums);
       }
       writeNumbers(sums, values, numbers);
     }
@@ -135,29 +137,36 @@ final class PackedColumn {
     out.write(numbers.slice());
   }
 
-  /** The bits in which the cells differ, in eight bytes from this place on. It may name more. */
-  private long varyingBits(int[] cells, int place) {
-    if (cells[cells.length - 1] + place > text.length - Long.BYTES) {
-      return -1;
-    }
-    long first = (long) WORD.get(text, cells[0] + place);
+  /**
+   * Lays eight bytes of each cell side by side, from this place on, so that the passes over those
+   * places need not look each cell up. Returns the bits in which they differ.
+   */
+  private long loadWords(int[] cells, int place, long[] words) {
+    long first = wordAt(cells[0] + place);
     long varying = 0;
-    for (int start : cells) {
-      varying |= first ^ (long) WORD.get(text, start + place);
+    for (int cell = 0; cell < cells.length; cell++) {
+      words[cell] = wordAt(cells[cell] + place);
+      varying |= first ^ words[cell];
     }
     return varying;
   }
 
+  private long wordAt(int at) {
+    return at <= text.length - Long.BYTES
+        ? (long) WORD.get(text, at)
+        : (long) WORD.get(Arrays.copyOfRange(text, at, at + Long.BYTES), 0);
+  }
+
   /** Returns the alphabet's size, and leaves the digit for each of its bytes in {@code digits}. */
-  private int writeAlphabet(int[] cells, int place, byte[] digits, ByteWriter out) {
-    Arrays.fill(digits, (byte) 0);
-    for (int start : cells) {
-      digits[text[start + place] & 0xFF] = 1;
+  private static int writeAlphabet(long[] words, int shift, byte[] digits, ByteWriter out) {
+    boolean[] occurs = new boolean[256];
+    for (long word : words) {
+      occurs[(int) (word >>> shift) & 0xFF] = true;
     }
-    byte[] alphabet = out.reserve(1 + digits.length);
+    byte[] alphabet = out.reserve(1 + occurs.length);
     int size = 0;
-    for (int symbol = 0; symbol < digits.length; symbol++) {
-      if (digits[symbol] != 0) {
+    for (int symbol = 0; symbol < occurs.length; symbol++) {
+      if (occurs[symbol]) {
         digits[symbol] = (byte) size++;
         alphabet[out.length() + size] = (byte) symbol;
       }
@@ -167,9 +176,11 @@ final class PackedColumn {
     return size;
   }
 
-  private void addDigits(int[] cells, int place, byte[] digits, int size, int[] sums) {
-    for (int cell = 0; cell < cells.length; cell++) {
-      sums[cell] = sums[cell] * size + (digits[text[cells[cell] + place] & 0xFF] & 0xFF);
+  private static void addDigits(long[] words, int shift, byte[] digits, int size, int[] sums) {
+    // The compiler checks no index that is masked by the array's own length.
+    int mask = digits.length - 1;
+    for (int cell = 0; cell < words.length; cell++) {
+      sums[cell] = sums[cell] * size + (digits[(int) (words[cell] >>> shift) & mask] & 0xFF);
     }
   }
 
