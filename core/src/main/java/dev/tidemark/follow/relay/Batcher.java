@@ -80,6 +80,10 @@ final class Batcher {
     Arrays.setAll(feeds, shard -> new Feed(shard, lineages.get(shard), start));
   }
 
+  int splitBytes() {
+    return splitBytes;
+  }
+
   long committedPos() {
     return committedPos;
   }

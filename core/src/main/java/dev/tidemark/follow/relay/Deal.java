@@ -6,6 +6,8 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Deal {
   private final LaneProgress.Intake intake;
   private final RowHasher hasher;
-  private final List<Integer> owners;
+  private final Placement placement;
 
   /** These get every change. */
-  private final BitSet unproved = new BitSet();
+  private final BitSet unproved;
 
   /** {@code lanes} has, for the shards whose reports count, each lane that may follow it. */
   static Optional<Deal> among(long relation, int[] route, Map<Integer, List<LaneProgress>> lanes) {
@@ -31,13 +33,23 @@ final class Deal {
   }
 
   private Deal(LaneProgress model, int[] route, Map<Integer, List<LaneProgress>> lanes) {
-    intake = requireNonNull(model.intake());
-    hasher = new RowHasher(intake.cells(), intake.cells());
-    owners = model.placement().shards();
+    this(requireNonNull(model.intake()), model.placement(), new BitSet());
     for (int shard : route) {
       List<LaneProgress> own = lanes.get(shard);
       unproved.set(shard, own == null || !own.stream().allMatch(this::suits));
     }
+  }
+
+  private Deal(LaneProgress.Intake intake, Placement placement, BitSet unproved) {
+    this.intake = intake;
+    this.placement = placement;
+    this.unproved = unproved;
+    hasher = new RowHasher(intake.cells(), intake.cells());
+  }
+
+  /** After DDL. Empty if the lanes' reports do not say how they will take it. */
+  Optional<Deal> after(Shape now) {
+    return intake.after(now, placement).map(next -> new Deal(next, placement, unproved));
   }
 
   boolean isComplete() {
@@ -51,6 +63,7 @@ final class Deal {
 
   /** The shard whose lane has this row; -1 if there is no row. */
   int ownerOf(@Nullable Slice image) {
+    List<Integer> owners = placement.shards();
     return image == null ? -1 : owners.get(hasher.lane(image, owners.size()));
   }
 
@@ -60,6 +73,6 @@ final class Deal {
 
   private boolean suits(LaneProgress lane) {
     return lane.state() == TableState.RETIRED
-        || (intake.equals(lane.intake()) && owners.equals(lane.placement().shards()));
+        || (intake.equals(lane.intake()) && placement.shards().equals(lane.placement().shards()));
   }
 }

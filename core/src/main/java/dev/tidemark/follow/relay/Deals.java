@@ -1,12 +1,11 @@
 package dev.tidemark.follow.relay;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A start mark does not prove how a lane picks its rows, as the lane may have ignored it, and a
  * new relay has seen none. A lane's report does. It stays true until an entry starts or alters the
- * table, and a relay sees every entry above the position at which it began.
+ * table, and a relay sees every entry above the position at which it began. A report also says
+ * which DDL leaves the lane's rows with it, as no shard reports in the middle of a transaction.
  */
 final class Deals {
   private static final int REVIEW_MILLIS = 200;
 
-  private record Report(long pos, Map<Placement.Id, List<LaneProgress>> lanes) {}
-
   final LeftOutTables leftOut;
 
   private final ProgressView progress;
+  private final JournaledStarts starts;
   private final int epoch;
   private final long leastPos;
   private final Map<Long, Deal> deals = new HashMap<>();
@@ -50,7 +49,10 @@ final class Deals {
 
   private long nextMillis = Long.MIN_VALUE;
 
-  /** {@code progress} must not wait. Reports from below {@code leastPos} prove nothing. */
+  /**
+   * {@code progress} must not wait. Reports from below {@code leastPos} prove no retirement, and no
+   * end of a copy.
+   */
   Deals(
       ProgressView progress,
       Predicate<TableName> isIncluded,
@@ -59,6 +61,7 @@ final class Deals {
       long leastPos) {
     leftOut = new LeftOutTables(progress, isIncluded, starts);
     this.progress = progress;
+    this.starts = starts;
     this.epoch = epoch;
     this.leastPos = leastPos;
   }
@@ -68,12 +71,24 @@ final class Deals {
     return deals.get(relation);
   }
 
+  boolean awaitsReports(long relation) {
+    return awaited.containsKey(relation);
+  }
+
   /** From this transaction on, any lane may take other changes of the relation than before. */
   void doubt(long relation, long pos) {
     deals.remove(relation);
-    awaited.put(relation, Math.max(pos, leastPos));
+    awaited.put(relation, pos);
     retired.remove(relation);
     expectRetirement(relation, pos);
+  }
+
+  void altered(long relation, Description now, long pos) {
+    Optional<Deal> kept =
+        Optional.ofNullable(deals.get(relation))
+            .flatMap(deal -> now.usableShape().flatMap(deal::after));
+    doubt(relation, pos);
+    kept.ifPresent(deal -> settle(relation, deal));
   }
 
   void expectRetirement(long relation, long pos) {
@@ -99,37 +114,36 @@ final class Deals {
       return;
     }
     nextMillis = nowMillis + REVIEW_MILLIS;
-    awaited.keySet().removeIf(relation -> routes.of(relation).length < 2);
-    Map<Integer, Optional<Report>> reports = new HashMap<>();
-    BiFunction<Long, Long, Map<Integer, List<LaneProgress>>> lanesSince =
-        (relation, pos) -> {
-          Map<Integer, List<LaneProgress>> lanes = new TreeMap<>();
-          for (int shard : routes.of(relation)) {
-            reports
-                .computeIfAbsent(shard, this::report)
-                .filter(report -> pos <= report.pos() && report.pos() <= readPos)
-                .ifPresent(report ->
-                    lanes.put(
-                        shard,
-                        routes.placements(relation).stream()
-                            .flatMap(id -> report.lanes().getOrDefault(id, List.of()).stream())
-                            .toList()));
-          }
-          return lanes;
-        };
-    new TreeMap<>(awaited)
-        .forEach((relation, pos) ->
-            Deal.among(relation, routes.of(relation), lanesSince.apply(relation, pos))
-                .ifPresent(deal -> settle(relation, deal)));
-    BiFunction<Long, Long, Optional<List<LaneProgress>>> allLanesSince =
-        (relation, pos) ->
-            Optional.of(lanesSince.apply(relation, pos))
-                .filter(lanes -> lanes.size() == routes.of(relation).length)
-                .map(lanes -> lanes.values().stream().flatMap(List::stream).toList());
+    LaneReports reports = new LaneReports(progress, epoch, routes, readPos);
+    settleAwaited(routes, reports, (report, _) -> starts.isWithinLog(report));
     new TreeMap<>(mayRetire)
         .forEach((relation, pos) ->
-            allLanesSince.apply(relation, pos).ifPresent(lanes -> judge(relation, lanes)));
-    paged.review(allLanesSince);
+            reports.allLanes(relation, pos).ifPresent(lanes -> judge(relation, lanes)));
+    paged.review(reports::allLanes);
+  }
+
+  /**
+   * For the middle of a long transaction, whose end no shard will report for a long time. It waits
+   * for the reports, and reads the journal to learn whether those from before this relay still
+   * hold.
+   */
+  void reviewAtLength(Routes routes, long readPos) {
+    settleAwaited(
+        routes,
+        new LaneReports(progress.caughtUp(), epoch, routes, readPos),
+        starts::leavesUntouched);
+  }
+
+  private void settleAwaited(
+      Routes routes, LaneReports reports, BiPredicate<ShardProgress, Long> holds) {
+    awaited.keySet().removeIf(relation -> routes.of(relation).length < 2);
+    new TreeMap<>(awaited)
+        .forEach((relation, pos) ->
+            Deal.among(
+                    relation,
+                    routes.of(relation),
+                    reports.lanes(relation, pos, report -> holds.test(report, relation)))
+                .ifPresent(deal -> settle(relation, deal)));
   }
 
   private void judge(long relation, List<LaneProgress> lanes) {
@@ -151,15 +165,5 @@ final class Deals {
     if (deal.isComplete()) {
       awaited.remove(relation);
     }
-  }
-
-  private Optional<Report> report(int shard) {
-    return progress
-        .shard(shard)
-        .filter(report -> report.epoch() == epoch)
-        .map(report ->
-            new Report(
-                report.pos(),
-                report.lanes().stream().collect(groupingBy(lane -> lane.placement().id()))));
   }
 }

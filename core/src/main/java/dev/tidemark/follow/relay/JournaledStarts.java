@@ -3,6 +3,7 @@ package dev.tidemark.follow.relay;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.ShardProgress;
@@ -14,17 +15,16 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
- * Finds the starts that lie between a shard's last report and the position at which this relay
- * began. Neither the reports nor the relay's log show those, so it reads that part of the journal,
- * once for each shard that is asked about.
+ * Finds the starts and the DDL that lie between a shard's last report and the position at which
+ * this relay began. Neither the reports nor the relay's log show those, so it reads that part of
+ * the journal, once for each shard that is asked about.
  */
 final class JournaledStarts {
   private final IntFunction<Stream<Slice>> newestFirst;
   private final int epoch;
   private final long beganPos;
 
-  /** By shard and relation, the position of the latest start. */
-  private final Map<Integer, Map<Long, Long>> found = new HashMap<>();
+  private final Map<Integer, Stretch> found = new HashMap<>();
 
   JournaledStarts(IntFunction<Stream<Slice>> newestFirst, int epoch, long beganPos) {
     this.newestFirst = newestFirst;
@@ -41,35 +41,67 @@ final class JournaledStarts {
     };
   }
 
+  /** Whether this relay sees every entry that follows the report. */
+  boolean isWithinLog(ShardProgress report) {
+    return report.pos() >= beganPos;
+  }
+
   boolean follow(ShardProgress report, long relation) {
-    return report.pos() < beganPos
-        && found.computeIfAbsent(report.shard(), _ -> search(report)).getOrDefault(relation, 0L)
-            > report.pos();
+    return !isWithinLog(report) && since(report).starts.getOrDefault(relation, 0L) > report.pos();
   }
 
-  private Map<Long, Long> search(ShardProgress report) {
-    Map<Long, Long> starts = new HashMap<>();
+  /** Whether it is certain that no start or DDL of the relation lies unseen after the report. */
+  boolean leavesUntouched(ShardProgress report, long relation) {
+    return isWithinLog(report)
+        || (since(report).unread.compareTo(Cursor.after(report.pos())) <= 0
+            && since(report).alterations.getOrDefault(relation, 0L) <= report.pos()
+            && !follow(report, relation));
+  }
+
+  private Stretch since(ShardProgress report) {
+    return found.computeIfAbsent(report.shard(), _ -> search(report));
+  }
+
+  private Stretch search(ShardProgress report) {
+    Stretch stretch = new Stretch(Cursor.after(beganPos));
     Iterator<Slice> batches = newestFirst.apply(report.shard()).iterator();
-    long unreadPos = beganPos;
-    while (unreadPos > report.pos() && batches.hasNext()) {
-      Batch batch = BatchParser.parseIfIntact(batches.next()).orElse(null);
-      // A relay that was held up may have appended a batch from far below.
-      if (batch != null && batch.lineage().epoch() == epoch && batch.to().pos() >= unreadPos) {
-        note(batch, starts);
-        unreadPos = Math.min(unreadPos, batch.from().pos());
-      }
+    while (stretch.unread.compareTo(Cursor.after(report.pos())) > 0 && batches.hasNext()) {
+      BatchParser.parseIfIntact(batches.next())
+          .filter(batch -> batch.lineage().epoch() == epoch)
+          .ifPresent(stretch::add);
     }
-    return starts;
+    return stretch;
   }
 
-  private static void note(Batch batch, Map<Long, Long> starts) {
-    long pos = 0;
-    for (Entry entry : batch.entries()) {
-      if (entry instanceof Entry.Begin begin) {
-        pos = begin.pos();
-      } else if (entry instanceof Entry.Marked marked) {
-        long markPos = pos;
-        startedBy(marked.mark()).ifPresent(relation -> starts.merge(relation, markPos, Math::max));
+  /** What has been read of a shard's journal. Positions are the latest of each relation. */
+  private static final class Stretch {
+    final Map<Long, Long> starts = new HashMap<>();
+    final Map<Long, Long> alterations = new HashMap<>();
+
+    /** No entry is missing from here up to where the relay began. */
+    Cursor unread;
+
+    Stretch(Cursor began) {
+      unread = began;
+    }
+
+    void add(Batch batch) {
+      // A relay that was held up may have appended a batch from far below.
+      if (batch.to().compareTo(unread) < 0) {
+        return;
+      }
+      unread = batch.from().compareTo(unread) < 0 ? batch.from() : unread;
+      long pos = 0;
+      for (Entry entry : batch.entries()) {
+        if (entry instanceof Entry.Begin begin) {
+          pos = begin.pos();
+        } else if (entry instanceof Entry.Altered altered) {
+          alterations.merge(altered.relation(), pos, Math::max);
+        } else if (entry instanceof Entry.Marked marked) {
+          long markPos = pos;
+          startedBy(marked.mark())
+              .ifPresent(relation -> starts.merge(relation, markPos, Math::max));
+        }
       }
     }
   }

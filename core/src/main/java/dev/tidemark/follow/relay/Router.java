@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Router implements LogListener {
   private static final Slice NO_VALUES = Slice.of(new byte[0]);
 
+  /** To send a shard so many costs about as much as to read its journal back to its last report. */
+  private static final int UNDEALT_BATCHES = 16;
+
   private final Batcher batcher;
   private final Predicate<Mark> gates;
 
@@ -29,6 +32,9 @@ final class Router implements LogListener {
   private long pos;
   private long number;
   private boolean starts;
+
+  /** Of this transaction's changes that may have gone to shards which do not need them. */
+  private long undealtBytes;
 
   Router(
       Batcher batcher, Predicate<Mark> gates, int shards, List<Catalog.Route> known, Deals deals) {
@@ -51,6 +57,7 @@ final class Router implements LogListener {
     batcher.begin(new Entry.Begin(pos, txid, commitMicros));
     this.pos = pos;
     number = 0;
+    undealtBytes = 0;
   }
 
   @Override
@@ -62,7 +69,7 @@ final class Router implements LogListener {
   public void change(
       long relation, int layout, @Nullable Slice before, @Nullable Slice after, long address) {
     number++;
-
+    reviewIfLong(relation, before, after);
     Deal deal = deals.of(relation);
     deal = deal != null && deal.holdsFor(layout) ? deal : null;
     int from = deal == null ? -1 : deal.ownerOf(before);
@@ -84,6 +91,16 @@ final class Router implements LogListener {
     }
   }
 
+  private void reviewIfLong(long relation, @Nullable Slice before, @Nullable Slice after) {
+    if (deals.awaitsReports(relation)) {
+      undealtBytes += (before == null ? 0 : before.length()) + (after == null ? 0 : after.length());
+      if (undealtBytes >= (long) UNDEALT_BATCHES * batcher.splitBytes()) {
+        undealtBytes = 0;
+        deals.reviewAtLength(routes, pos - 1);
+      }
+    }
+  }
+
   @Override
   public void truncate(long relation) {
     number++;
@@ -99,7 +116,7 @@ final class Router implements LogListener {
 
   void altered(long relation, Description now, boolean imagesChanged, List<Redirect> redirects) {
     number++;
-    deals.doubt(relation, pos);
+    deals.altered(relation, now, pos);
     boolean dropped = now instanceof Description.Dropped;
     for (int shard : relation == UNKNOWN_RELATION ? allShards : routes.of(relation, now)) {
       BatchBuilder builder = batcher.builder(shard, number);

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Shape;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,7 @@ final class LaneReporter {
         && !(lane.work() instanceof Work.Retired);
   }
 
-  private static LaneProgress.@Nullable Intake intake(LaneState lane) {
+  static LaneProgress.@Nullable Intake intake(LaneState lane) {
     if (!lane.hasTable()) {
       return null;
     }
@@ -91,7 +92,18 @@ final class LaneReporter {
             && lane.follows(shape.relation())
             && lane.isKnownToBeAttached()
         ? new LaneProgress.Intake(
-            shape.relation(), shape.layout(), lane.table().hasher().laneCells())
+            shape.relation(), shape.layout(), lane.table().hasher().laneCells(), keptHashes(lane))
+        : null;
+  }
+
+  /** A change of parents can give it an events topic, for which it needs every change. */
+  private static @Nullable RowHashes keptHashes(LaneState lane) {
+    Capture capture = lane.table().capture();
+    RowHashes hashes = capture.hashes();
+    return hashes != null
+            && capture.settings().evolves()
+            && capture.shape().parents().equals(lane.placement.parents())
+        ? hashes.ofLanesOnly()
         : null;
   }
 

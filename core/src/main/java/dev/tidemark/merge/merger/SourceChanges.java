@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.Recopy;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
@@ -12,6 +13,7 @@ import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.source.Description;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -123,7 +125,12 @@ final class SourceChanges {
       disown(lane, relation);
     }
     if (lane.follows(relation)) {
+      Optional<LaneProgress.Intake> foreseen =
+          Optional.ofNullable(LaneReporter.intake(lane))
+              .flatMap(old ->
+                  altered.now().usableShape().flatMap(now -> old.after(now, lane.placement)));
       followed(lane, altered);
+      foreseen.ifPresent(intake -> requireIntake(lane, intake));
     }
     if (altered.now() instanceof Description.Refused refused
         && refused.lacksName()
@@ -139,6 +146,16 @@ final class SourceChanges {
         && !(lane.output.count() instanceof Count.Lost)) {
       // What the operator was to decide has gone with the table.
       lane.move(Work.Step.REOPEN);
+    }
+  }
+
+  /** A relay already deals changes out by it, so a lane with another would miss some silently. */
+  private static void requireIntake(LaneState lane, LaneProgress.Intake foreseen) {
+    if (lane.follows(foreseen.relation()) && !foreseen.equals(LaneReporter.intake(lane))) {
+      lane.unfollow();
+      if (lane.work().active()) {
+        lane.freeze(Recopy.SCHEMA);
+      }
     }
   }
 

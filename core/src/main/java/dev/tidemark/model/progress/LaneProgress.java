@@ -8,7 +8,9 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.EventsTopic;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.Tombstone;
 import java.util.List;
 import java.util.Optional;
@@ -394,8 +396,25 @@ public record LaneProgress(
     return settings != null && settings.ignoresDrops();
   }
 
-  /** The lane follows this relation in this layout, and these cells say which rows are its own. */
-  public record Intake(long relation, int layout, RowHasher.Cells cells) {}
+  /**
+   * The lane follows this relation in this layout, and these cells say which rows are its own.
+   *
+   * @param kept the columns of those cells, if the lane keeps them through DDL; else null
+   */
+  public record Intake(
+      long relation,
+      int layout,
+      RowHasher.Cells cells,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes kept) {
+    /** What it is after DDL, if the lane goes on following. Empty if only the lane can tell. */
+    public Optional<Intake> after(Shape now, Placement placement) {
+      return Optional.ofNullable(kept)
+          .filter(_ -> now.name().equals(placement.table()))
+          .filter(_ -> now.parents().equals(placement.parents()))
+          .flatMap(own -> own.laneCellsIn(now))
+          .map(next -> new Intake(relation, now.layout(), next, kept));
+    }
+  }
 
   /**
    * The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}.

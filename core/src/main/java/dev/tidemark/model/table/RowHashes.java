@@ -71,6 +71,16 @@ public record RowHashes(
     return fits ? Optional.of(withAxis(axis(shape))) : Optional.empty();
   }
 
+  /** Without the axis, in which a table's lanes may differ. */
+  public RowHashes ofLanesOnly() {
+    return withAxis(List.of());
+  }
+
+  /** What picks a row's lane in a later shape, if these are {@linkplain #keptIn kept} there. */
+  public Optional<RowHasher.Cells> laneCellsIn(Shape shape) {
+    return keptIn(shape).map(kept -> kept.hasher(shape).laneCells());
+  }
+
   /** For a shape of the same layout, whose columns may have other ids. */
   public RowHashes atSamePlaces(Shape own, Shape other) {
     return new RowHashes(

@@ -21,8 +21,12 @@ import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.RowHashes;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
@@ -37,10 +41,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A relay feeds real mergers. Each change must be one event, however often it is journaled. */
 class DealsTest implements JournalWriter {
   private static final int ROWS = 60;
+  private static final int TINY_BATCH_BYTES = 32;
   private static final long BOOT = 2;
   private static final Placement TABLE = Samples.placement("p", "t", 0, 1, 2, 0, 1);
   private static final Capture BY_ID = Samples.capture(TABLE, Format.JSON);
@@ -54,10 +62,12 @@ class DealsTest implements JournalWriter {
   private final Map<Integer, List<Slice>> journal = new HashMap<>();
   private Router router;
   private Batcher batcher;
+  private Outbox outbox;
   private Batch latest;
   private long pos = 10;
   private long appends;
   private int journaled;
+  private int splitBytes = 1 << 20;
   private boolean isIncluded = true;
 
   @TempDir Path spills;
@@ -206,6 +216,91 @@ class DealsTest implements JournalWriter {
   }
 
   @Test
+  void aLongTransactionJustAfterARelaysStartIsSoonDealtOut() {
+    report(0, 1, 2);
+    commit(() -> {});
+    splitBytes = TINY_BATCH_BYTES;
+    beginRelay(BOOT);
+
+    assertThat(insert()).isLessThan(2 * ROWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a start", "DDL", "a start that Kafka has lost"})
+  void aLongTransactionGoesToEveryShardIfAnOldReportMayBeOutdatedBy(String what) {
+    report(0, 1, 2);
+    if (what.equals("DDL")) {
+      commit(() -> router.altered(RELATION, new Description.Usable(BY_NOTE.shape()), false));
+    } else {
+      start(BY_NOTE, pos);
+    }
+    if (what.endsWith("lost")) {
+      journal.clear();
+    }
+    commit(() -> {});
+    splitBytes = TINY_BATCH_BYTES;
+    beginRelay(BOOT);
+
+    assertThat(insert()).isEqualTo(3 * ROWS);
+  }
+
+  /** A shape is given by its columns' ids, and a key by its column's id or by zero for none. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, 1 2 3, 2, true, 1",
+    "2, 2 3, 2, true, 1",
+    "0, 1 2 3, 0, true, 1",
+    "2, 1 2, 1, true, 3",
+    "0, 2 3, 0, true, 3",
+    "2, 1 2 3, 2, false, 3"
+  })
+  void aBackfillInTheTransactionOfItsDdlIsDealtOutIfTheLanesKeepTheirColumns(
+      int key, String nextIds, int nextKey, boolean evolves, int shardsOfAChange) {
+    Shape shape = shape(1, "1 2", key);
+    Settings settings = evolves ? evolving() : BY_ID.settings();
+    RowHashes hashes = RowHashes.choose(shape, TABLE, List.of());
+    start(new Capture(shape, TABLE, settings, List.of(), hashes), pos);
+    report(0, 1, 2);
+    Shape next = shape(2, nextIds, nextKey);
+    long emitted = emitted();
+    journaled = 0;
+
+    commit(() -> {
+      router.altered(RELATION, new Description.Usable(next), false);
+      for (int row = 0; row < ROWS; row++) {
+        router.change(RELATION, next.layout(), null, Samples.image("a" + row, "b" + row));
+      }
+    });
+
+    assertThat(journaled).isEqualTo(shardsOfAChange * ROWS);
+    assertThat(emitted() - emitted).isEqualTo(ROWS);
+  }
+
+  private static Shape shape(int layout, String ids, int keyId) {
+    List<Integer> all = Stream.of(ids.split(" ")).map(Integer::valueOf).toList();
+    List<Column> columns =
+        all.stream()
+            .map(id ->
+                new Column(
+                    id,
+                    "c" + id,
+                    "text",
+                    Column.Kind.TEXT,
+                    Column.Order.NONE,
+                    true,
+                    List.of(),
+                    null))
+            .toList();
+    List<Integer> key = keyId == 0 ? List.of() : List.of(all.indexOf(keyId));
+    return new Shape(TABLE.table(), RELATION, layout, columns, key, List.of());
+  }
+
+  private static Settings evolving() {
+    return new Settings(
+        Format.JSON, false, false, false, false, false, false, null, false, false, false, true);
+  }
+
+  @Test
   void aChangeInAnotherLayoutStopsEveryLane() {
     report(0, 1, 2);
     commit(() -> router.change(RELATION, 1, null, Samples.image("1")));
@@ -294,8 +389,8 @@ class DealsTest implements JournalWriter {
 
   private void beginRelay(long boot) {
     var lineages = Collections.nCopies(shards(), Fixtures.lineage(0, boot, pos, 4, 5));
-    batcher =
-        new Batcher(new Outbox(this, spills), lineages, pos, 1 << 20, _ -> List.of(), () -> {});
+    outbox = new Outbox(this, spills);
+    batcher = new Batcher(outbox, lineages, pos, splitBytes, _ -> List.of(), () -> {});
     List<Route> routes = List.of(new Route(RELATION, TABLE));
     var starts = new JournaledStarts(this::newestFirst, 0, pos);
     router =
@@ -317,6 +412,7 @@ class DealsTest implements JournalWriter {
     entries.run();
     router.commit();
     batcher.flush(true);
+    outbox.pump();
   }
 
   private void report(int... shards) {
