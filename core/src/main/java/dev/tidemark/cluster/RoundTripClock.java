@@ -13,9 +13,6 @@ final class RoundTripClock {
   private static final long PROMPT_MILLIS = 300;
   private static final long OUTAGE_MILLIS = 2000;
 
-  /** When Kafka replaces a silent broker, a client may just have begun to wait 3 s for that one. */
-  private static final long LONGEST_REST_MILLIS = 4000;
-
   private long lastSentMillis;
   private long lastHeardMillis;
   private long resumeMillis;
@@ -31,7 +28,7 @@ final class RoundTripClock {
     long silentMillis = nowMillis - lastHeardMillis;
     if (silentMillis > OUTAGE_MILLIS) {
       // The others' clients need time to find the brokers again.
-      resumeMillis = nowMillis + Math.clamp(silentMillis / 2, OUTAGE_MILLIS, LONGEST_REST_MILLIS);
+      resumeMillis = nowMillis + OUTAGE_MILLIS;
     }
     long step = Math.clamp(sentMillis - lastSentMillis, 0, LONGEST_STEP_MILLIS);
     if (nowMillis >= resumeMillis) {
