@@ -253,12 +253,23 @@ public final class BrokerClient implements AutoCloseable {
   /** As {@link #hasLostBesides}, for any broker with a replica of one of these. */
   public boolean haveLostReplica(Collection<TopicPartition> partitions) {
     var _ = leaders(partitions);
-    return views.isSettled()
-        && partitions.stream()
-            .map(metadata.fetch()::partition)
-            .filter(Objects::nonNull)
-            .flatMap(partition -> Stream.of(partition.replicas()))
-            .anyMatch(replica -> replica.isEmpty() || lostBrokers().contains(replica.id()));
+    return views.isSettled() && knownReplicas(partitions).anyMatch(this::isLost);
+  }
+
+  /** The living brokers with a replica of one of these, as far as is known without asking. */
+  List<Node> replicas(Collection<TopicPartition> partitions) {
+    return knownReplicas(partitions).filter(replica -> !isLost(replica)).distinct().toList();
+  }
+
+  private Stream<Node> knownReplicas(Collection<TopicPartition> partitions) {
+    return partitions.stream()
+        .map(metadata.fetch()::partition)
+        .filter(Objects::nonNull)
+        .flatMap(partition -> Stream.of(partition.replicas()));
+  }
+
+  private boolean isLost(Node replica) {
+    return replica.isEmpty() || lostBrokers().contains(replica.id());
   }
 
   /** The ids of those that Kafka has given up since this process began. Does not wait. */

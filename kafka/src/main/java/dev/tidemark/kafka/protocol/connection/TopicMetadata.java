@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -94,7 +95,8 @@ public final class TopicMetadata {
       if (first != null && first.id() >= 0) {
         List<MetadataResponse> answers =
             askAround(
-                first,
+                Stream.concat(Stream.of(first), brokerClient.replicas(partitions).stream())
+                    .toList(),
                 partitions,
                 brokers -> describe(brokerClient, brokers, topics),
                 (broker, view) -> EligibleReplicas.areAlive(brokerClient, broker, view));
@@ -120,10 +122,11 @@ public final class TopicMetadata {
   /**
    * Empty unless some of the answers that count {@link #confirmEachOther}.
    *
+   * @param first those to begin with. The likely replicas among them save a round trip.
    * @param ask asks these brokers side by side, and leaves out the silent ones
    */
   static List<MetadataResponse> askAround(
-      Node first,
+      List<Node> first,
       Collection<TopicPartition> partitions,
       Function<List<Node>, Map<Node, MetadataResponse>> ask,
       BiPredicate<Node, MetadataResponse> counts) {
@@ -136,7 +139,7 @@ public final class TopicMetadata {
     List<MetadataResponse> answers = new ArrayList<>();
     Map<Integer, List<Integer>> witnessIds = new HashMap<>();
     Set<Integer> asked = new HashSet<>();
-    List<Node> wanted = new ArrayList<>(List.of(first));
+    List<Node> wanted = new ArrayList<>(first);
     Deque<Node> others = new ArrayDeque<>();
     while (!wanted.isEmpty() || !confirmEachOther(witnessIds)) {
       if (wanted.isEmpty() && others.isEmpty()) {

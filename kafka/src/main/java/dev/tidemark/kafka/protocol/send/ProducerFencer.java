@@ -101,6 +101,7 @@ public final class ProducerFencer {
   private final TransactionCoordinator coordinator;
   private final TransactionMarkers markers;
   private final Past past;
+  private final OpenSearch search;
 
   /** Whether each was committed, of those whose markers Kafka has not let this user write. */
   private final Map<TransactionMarkers.Open, Boolean> unwritten = new HashMap<>();
@@ -124,6 +125,15 @@ public final class ProducerFencer {
   private boolean hadGoneBack;
 
   ProducerFencer(BrokerClient brokerClient, String id, Past past) {
+    this(
+        brokerClient,
+        id,
+        past,
+        new OpenSearch(new TransactionMarkers(brokerClient), past.partitions()));
+  }
+
+  ProducerFencer(BrokerClient brokerClient, String id, Past past, OpenSearch search) {
+    this.search = search;
     this.brokerClient = brokerClient;
     this.id = id;
     coordinator = new TransactionCoordinator(brokerClient, id);
@@ -302,14 +312,41 @@ public final class ProducerFencer {
    * s.
    */
   Look look() {
+    return search.takeShared().flatMap(this::lookAfter).orElseGet(this::lookAfresh);
+  }
+
+  /** Empty if that search has found a transaction open whose outcome has to be seen first. */
+  private Optional<Look> lookAfter(OpenSearch.Result earlier) {
+    TransactionState state = coordinator.presentState();
+    if (state.errorCode() != Errors.NONE.code()
+        || TransactionCoordinator.isCompleting(state)
+        || !earlier.producers().openOf(state.producerId()).stream()
+            .allMatch(
+                open -> is(state, "Ongoing") && open.producerEpoch() == state.producerEpoch())) {
+      return Optional.empty();
+    }
+    noteOutcome(state);
+    int usedEpoch = noteUnseen(earlier).epochs().getOrDefault(state.producerId(), -1);
+    return Optional.of(new Look(state, Set.of(), coordinator.broker(), usedEpoch));
+  }
+
+  /** Returns whether the state tells how the producer epoch before its own has ended. */
+  private boolean noteOutcome(TransactionState state) {
+    boolean tells = is(state, "Empty") || is(state, "CompleteAbort");
+    if (tells) {
+      outcomes.put(state.producerEpoch() - 1, is(state, "Empty"));
+    }
+    return tells;
+  }
+
+  private Look lookAfresh() {
     TransactionState state = coordinator.state(this::isStuck);
     while (state.errorCode() == Errors.NONE.code() && !TransactionCoordinator.isCompleting(state)) {
-      TransactionMarkers.Producers producers = producers();
+      TransactionMarkers.Producers producers = noteUnseen(search.run());
       Set<TransactionMarkers.Open> left = producers.openOf(state.producerId());
       int epoch = state.producerEpoch();
-      if (is(state, "Empty") || is(state, "CompleteAbort")) {
+      if (noteOutcome(state)) {
         boolean committed = is(state, "Empty");
-        outcomes.put(epoch - 1, committed);
         end(left.stream().filter(open -> open.producerEpoch() == epoch - 1).toList(), committed);
       }
       if (is(state, "Ongoing")
@@ -415,7 +452,7 @@ public final class ProducerFencer {
       outcomes.clear();
     }
     List<TransactionMarkers.Open> left =
-        producers().openOf(earlierId).stream()
+        noteUnseen(search.runAndShare()).openOf(earlierId).stream()
             .filter(open -> !sameId || open.producerEpoch() < granted.producerEpoch())
             .toList();
     unwritten.keySet().retainAll(left);
@@ -437,9 +474,10 @@ public final class ProducerFencer {
     return state.transactionState().equals(name);
   }
 
-  private TransactionMarkers.Producers producers() {
+  private TransactionMarkers.Producers noteUnseen(OpenSearch.Result found) {
     unseen.clear();
-    return markers.producers(past.partitions().get(), unseen::add);
+    unseen.addAll(found.unseen());
+    return found.producers();
   }
 
   private void end(List<TransactionMarkers.Open> all, boolean commit) {

@@ -45,15 +45,16 @@ public final class TransactionalIds {
       BrokerClient brokerClient, String first, int timeoutMillis, ProducerFencer.Past past) {
     this.timeoutMillis = timeoutMillis;
     Orphans orphans = new Orphans(brokerClient, first, past.ownsTopic());
-    var before = new TransactionMarkers(brokerClient).producers(past.partitions().get(), _ -> {});
-    Set<Long> formerOwners = past.checkpoints().map(before.ids()::get).orElse(Set.of());
     ownerId = new OwnerId(brokerClient, first, timeoutMillis);
     OldestPair oldest = new OldestPair(brokerClient, first);
     OptionalInt from = oldest.read();
     inPairs = from.isPresent();
+    var search = new OpenSearch(new TransactionMarkers(brokerClient), past.partitions());
+    TransactionMarkers.Producers before = search.runAndShare().producers();
+    Set<Long> formerOwners = past.checkpoints().map(before.ids()::get).orElse(Set.of());
     List<ProducerFencer> stuck = new ArrayList<>();
     for (int index = 2 * from.orElse(0); ; index++) {
-      var fencer = new ProducerFencer(brokerClient, name(first, index), past);
+      var fencer = new ProducerFencer(brokerClient, name(first, index), past, search);
       if ((inPairs ? endsWithPairThatNeverAborted() : held.size() >= 2)
           && !fencer.isKnown()
           && !goesOnTo(formerOwners, brokerClient, first, index)) {

@@ -130,7 +130,7 @@ class TopicMetadataTest {
   private static List<MetadataResponse> askAround(
       Node first, Function<Node, MetadataResponse> ask) {
     return TopicMetadata.askAround(
-        first, List.of(new TopicPartition("t", 0)), each(ask), (_, _) -> true);
+        List.of(first), List.of(new TopicPartition("t", 0)), each(ask), (_, _) -> true);
   }
 
   private static Function<List<Node>, Map<Node, MetadataResponse>> each(
@@ -157,7 +157,7 @@ class TopicMetadataTest {
     view.data().topics().find("t").setPartitions(all);
     List<MetadataResponse> answers =
         TopicMetadata.askAround(
-            new Node(0, "b0", 9092),
+            List.of(new Node(0, "b0", 9092)),
             partitions,
             brokers -> {
               turns.add(brokers.size());
