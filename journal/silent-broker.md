@@ -1,5 +1,7 @@
 # A broker that dies silently
 
+The mechanisms below were replaced by [one rule](lost-brokers.md).
+
 ## The problem
 When a broker's machine died, output stood still for 31 to 47 s, though Kafka moves its partitions
 after about 9. A dead machine closes no connection, so every request to it has to time out. A frozen

@@ -34,6 +34,8 @@ partitions forget the producer after a day, and no owner runs for more than 12 h
 
 An owner's trims used to run as soon as the coordinator had accepted its commit, so they could delete the journal of an aborted one. They now wait until the commit is complete.
 
+An id that waits for a silent broker is now passed over too, and the first row's question has become a write. See [lost-brokers.md](lost-brokers.md).
+
 ## What is left
 
 All of this was reasoned, and not run.

@@ -3,14 +3,24 @@ package dev.tidemark.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SpillFileTest {
   @TempDir Path directory;
+
+  @Test
+  void aCallIsListedForAsLongAsItLasts() throws IOException {
+    Set<Object> during = DiskCalls.make(DiskCalls::underWay);
+
+    assertThat(during).isNotEmpty();
+    assertThat(DiskCalls.underWay().containsAll(during)).isFalse();
+  }
 
   @Test
   void blocksComeBackWholeFromAnyOfTheirOffsets() {
