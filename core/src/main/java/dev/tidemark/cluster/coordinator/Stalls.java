@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Random;
 
 /**
  * Finds out whether the copy causes short stalls of the writers. Those hardly move the mean, but
@@ -46,12 +47,16 @@ final class Stalls {
   /** The samples at which the latest stalls began. */
   private final Deque<Long> recent = new ArrayDeque<>();
 
+  /** Draws which turn of a pair comes first, so that no periodic job can keep in step. */
+  private final Random order = new Random(0);
+
   private long samples;
   private boolean wasStalled;
   private long waitEnd;
   private int waitSamples = SHORTEST_WAIT_SAMPLES;
   private boolean comparing;
-  private int comparedSamples;
+  private int pairSamples;
+  private boolean stopsFirst;
   private double score;
   private double lowestScore;
 
@@ -79,9 +84,8 @@ final class Stalls {
     return comparing;
   }
 
-  /** The order within each pair never repeats, so no periodic job can keep in step with it. */
   boolean stopsCopy() {
-    return comparing && Integer.bitCount(comparedSamples / TURN_SAMPLES) % 2 == 1;
+    return comparing && stopsFirst == (pairSamples < TURN_SAMPLES);
   }
 
   private void watch() {
@@ -90,19 +94,20 @@ final class Stalls {
     if (recent.size() >= FREQUENT) {
       recent.clear();
       comparing = true;
-      comparedSamples = 0;
       score = 0;
       lowestScore = REFUTED;
     }
   }
 
   private boolean compare(boolean stalled) {
-    if (stalled && comparedSamples % TURN_SAMPLES >= UNCOUNTED_SAMPLES) {
+    if (stalled && pairSamples % TURN_SAMPLES >= UNCOUNTED_SAMPLES) {
       excess += stopsCopy() ? -1 : 1;
     }
-    if (++comparedSamples % (2 * TURN_SAMPLES) != 0) {
+    if (++pairSamples < 2 * TURN_SAMPLES) {
       return false;
     }
+    pairSamples = 0;
+    stopsFirst = order.nextBoolean();
     score += excess > 0 ? MORE_WITH_COPY : excess < 0 ? MORE_WITHOUT_COPY : AS_MANY;
     excess = 0;
     if (score >= PROVED) {

@@ -22,13 +22,13 @@ public final class Strain {
   private static final long WORKING_SLACK = 8;
   private static final int WORKING_SAMPLES = 3;
 
-  private static final int AVERAGED_SAMPLES = 40;
   private static final int QUIET_COMMITS = 200;
 
   /** In mean writes. One bad moment among so few commits must not free the copy altogether. */
   private static final double LONGEST_TAIL = 3;
 
   private final double margin;
+  private final StallFilter stallFilter = new StallFilter();
   private final Gauge writes;
   private final Gauge commits;
   private final Gauge working = new Gauge(2, WORKING_SLACK);
@@ -38,8 +38,6 @@ public final class Strain {
   private Writing writing = Writing.NONE;
   private int quietRounds;
   private boolean behind;
-  private double meanWriters;
-  private boolean stalled;
 
   public Strain(int slowdownPercent) {
     this(slowdownPercent, COMMIT_SLACK_MICROS);
@@ -58,20 +56,11 @@ public final class Strain {
   }
 
   void addWriting(Writing sample) {
-    writing = margin > 0 ? writing.plus(sample) : Writing.NONE;
-    stalled = false;
-    if (margin > 0 && sample.seconds() > 0) {
-      // Writers pile up in a stall. Chance moves their number by about its square root.
-      double writers = sample.writerSeconds() / sample.seconds();
-      double most = 2 * meanWriters + 3 * Math.sqrt(meanWriters) + 1;
-      stalled = writers > most;
-      meanWriters += (Math.min(writers, most) - meanWriters) / AVERAGED_SAMPLES;
-    }
+    writing = margin > 0 ? writing.plus(stallFilter.add(sample)) : Writing.NONE;
   }
 
-  /** Whether the latest sample has met far more writers than those just before it. */
   boolean stalled() {
-    return stalled;
+    return stallFilter.stalled();
   }
 
   void addCommit(long micros) {

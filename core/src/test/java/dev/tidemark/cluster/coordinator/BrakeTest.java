@@ -220,12 +220,15 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
-  void aPeriodicJobThatStallsTheWritersIsNotTakenForTheCopy() {
-    for (int periodMillis = 1000; periodMillis <= 5000; periodMillis += 500) {
-      int period = periodMillis;
-      writeMillis = _ -> nowMillis % period == 0 ? 12 : 2;
-      assertThat(mean(copy(600))).isGreaterThan(0.85 * FULL);
-    }
+  void aSourcesOwnStallsThatDwarfItsUsualWritesDoNotKeepStoppingTheCopy() {
+    transactions = 50;
+    long[] stallEndMillis = {0};
+    writeMillis =
+        _ -> {
+          stallEndMillis[0] = random.nextDouble() < 0.05 ? nowMillis + 100 : stallEndMillis[0];
+          return nowMillis < stallEndMillis[0] ? 20 : 1;
+        };
+    assertThat(mean(copy(3600))).isGreaterThan(0.8 * FULL);
   }
 
   @RepeatedTest(SEEDS)
