@@ -66,7 +66,8 @@ final class Backups {
     byte[] offsets = shard.offsets;
     List<Attempt> attempts = List.copyOf(shard.tears.attempts);
     List<Runnable> steps = new ArrayList<>();
-    List.of(shard.journal, shard.staging, shard.runs, shard.windows)
+    steps.add(shard.staging.backUp());
+    List.of(shard.journal, shard.runs, shard.windows)
         .forEach(partition -> steps.add(partition.backUp()));
     shard.output.values().forEach(partition -> steps.add(partition.backUp()));
     steps.add(of(shard.output, partition -> partition));

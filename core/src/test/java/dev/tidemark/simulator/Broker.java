@@ -9,7 +9,6 @@ import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -34,13 +33,10 @@ final class Broker {
     }
   }
 
-  /** A staged lane of a chunk, with the stand-in for its hash. */
-  record StagedRows(long hash, List<Segment> segments) {}
-
   /** One shard's partitions. */
   static final class Topics {
     final Partition<byte[]> journal = new Partition<>();
-    final Partition<StagedRows> staging = new Partition<>();
+    final SimulatedStaging staging = new SimulatedStaging();
     final Partition<byte[]> runs = new Partition<>();
     final Partition<byte[]> windows = new Partition<>();
     final Map<Placement.Slot, LaneProgress> lanes = new TreeMap<>();

@@ -131,12 +131,10 @@ record SimulatedPipeline(Broker broker, Host host)
     for (int lane = 0; lane < lanes.size(); lane++) {
       long salt = ++broker.stagings;
       long hash = StagingCodec.hash(Slice.of(StagingCodec.encode(lanes.get(lane), salt)));
-      Broker.StagedRows rows = new Broker.StagedRows(hash, List.copyOf(lanes.get(lane)));
-      Partition<Broker.StagedRows> staging = topics(placement.shards().get(lane)).staging;
+      List<Segment> rows = List.copyOf(lanes.get(lane));
+      SimulatedStaging staging = topics(placement.shards().get(lane)).staging;
       staged.add(
-          rows.segments().isEmpty()
-              ? Staged.NOTHING
-              : new Staged(broker.call(host, () -> staging.append(rows)), rows.hash()));
+          rows.isEmpty() ? Staged.NOTHING : broker.call(host, () -> staging.append(hash, rows)));
     }
     return staged;
   }

@@ -11,7 +11,6 @@ import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.merge.window.WindowStore;
-import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
@@ -118,15 +117,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
 
   @Override
   public StagingReader staging() {
-    return staged ->
-        broker.call(
-            host,
-            () ->
-                topics
-                    .staging
-                    .get(staged.offset())
-                    .filter(rows -> rows.hash() == staged.hash())
-                    .map(Broker.StagedRows::segments));
+    return staged -> broker.call(host, () -> topics.staging.fetch(staged));
   }
 
   @Override
@@ -198,7 +189,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {
     afterNextCommit(() -> {
       topics.journal.trim(journalOffset);
-      topics.staging.trim(stagingOffsets.getOrDefault(Staged.OWN_PARTITION, 0L));
+      topics.staging.trim(stagingOffsets);
     });
   }
 
