@@ -15,6 +15,6 @@
 
 **Cost.** One copy of each image in each shard that gets it.
 
-**What remains.** The relay still writes such a transaction once for each shard, also to its spill disk. With ten times the rows that is 27 GB. No node died then, but on a busy machine only 4 of 32 shards were through after 200 s.
+**What remained.** The relay still wrote such a transaction [once for each shard](backfill-went-to-every-shard.md), also to its spill disk. With ten times the rows that was 27 GB. No node died then, but on a busy machine only 4 of 32 shards were through after 200 s.
 
 **Tests.** `BatchParserTest` overwrites a batch that has every kind of entry. `MergerMemoryTest` compares the live heap with the budget.
