@@ -50,7 +50,7 @@ class ShortcutsTest {
     START_BEFORE_THE_FAMILYS_DELETES(
         "cluster/coordinator/tables/FamilyBarrier", "owed.departed()", "false"),
     ROUTE_BY_THE_NEW_ROW("follow/relay/Router", "shard != from &&", ""),
-    KEEP_ROUTES_AFTER_DDL("follow/relay/Router", "deals.doubt(relation, pos);", ""),
+    KEEP_ROUTES_AFTER_DDL("follow/relay/Router", "deals.altered(relation, now, pos);", ""),
     EMPTY_ONLY_THE_FIRST_LANE(
         "merge/merger/LaneRetirer",
         "switch (RetirePlan.of(",
