@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.protocol.connection.AnswerTimes;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
@@ -11,6 +12,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.SourceAdmin.Problem;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -42,6 +44,8 @@ import org.apache.kafka.common.Uuid;
 public final class TableTopicSet {
   static final String REMEDY = "give the pipeline another name, or delete that topic";
 
+  private static final Duration TIMING = Duration.ofSeconds(1);
+
   private final BrokerClientPool brokerClients;
   private final Topics topics;
   private final KafkaCatalog catalog;
@@ -49,6 +53,7 @@ public final class TableTopicSet {
   private final OtherPipelines otherPipelines;
   private final TopicAdopter adopter;
   private final FirstIndexes firstIndexes;
+  private final QuickBrokers quickBrokers = new QuickBrokers(this::answerTimes);
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
 
   public TableTopicSet(Clients clients, Topics topics, KafkaCatalog catalog) {
@@ -78,7 +83,9 @@ public final class TableTopicSet {
     placements.forEach(one -> topicBytes.put(one.topic(), bytes.getOrDefault(one.table(), 0L)));
     List<Node> brokers = new ArrayList<>(topics.brokers());
     Collections.shuffle(brokers);
-    List<NewTopic> tuned = new ArrayList<>(ReplicaPlacement.choose(wanted, topicBytes, brokers));
+    long totalBytes = topicBytes.values().stream().mapToLong(Long::longValue).sum();
+    List<Node> quick = quickBrokers.among(brokers, totalBytes);
+    List<NewTopic> tuned = new ArrayList<>(ReplicaPlacement.choose(wanted, topicBytes, quick));
     Set<String> placed = Set.copyOf(TopicMaker.names(tuned));
     tuned.addAll(
         firstIndexes.shrink(wanted.stream().filter(one -> !placed.contains(one.name())).toList()));
@@ -99,6 +106,10 @@ public final class TableTopicSet {
             outcome.created().keySet(),
             topics.maker().configs(TopicMaker.names(outcome.existing())));
     return outcome.created().keySet();
+  }
+
+  private Map<Node, Duration> answerTimes(List<Node> brokers) {
+    return brokerClients.use(brokerClient -> AnswerTimes.of(brokerClient, brokers, TIMING));
   }
 
   /**
