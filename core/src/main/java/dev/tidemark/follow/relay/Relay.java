@@ -18,7 +18,18 @@ import java.util.List;
 /** One run of the relay, from opening the source's log until a call throws. */
 public final class Relay implements AutoCloseable {
   public static final int SPLIT_BYTES = 512 << 10;
+
+  /** How long changes are gathered, in a pipeline of up to so many shards. */
   private static final int FLUSH_MILLIS = 6;
+
+  private static final int SHARDS_OF_QUICK_FLUSH = 8;
+
+  /**
+   * Each write to a shard costs its brokers several fetches, so more shards are written less often.
+   */
+  private static final int FLUSH_MILLIS_PER_SHARD = 3;
+
+  private static final int LONGEST_FLUSH_MILLIS = 100;
   private static final int IDLE_WAIT_MILLIS = 50;
 
   /** How often even an idle shard is told the position. */
@@ -34,6 +45,7 @@ public final class Relay implements AutoCloseable {
   private final LogTail tail;
   private final Catalog catalog;
   private final int epoch;
+  private final int flushMillis;
   private final Batcher batcher;
   private final Router router;
   private final LogListener listener;
@@ -62,6 +74,12 @@ public final class Relay implements AutoCloseable {
       Path spillDirectory,
       int splitBytes) {
     this.catalog = catalog;
+    flushMillis =
+        Math.clamp(
+            FLUSH_MILLIS
+                + (long) FLUSH_MILLIS_PER_SHARD * (journal.shards() - SHARDS_OF_QUICK_FLUSH),
+            FLUSH_MILLIS,
+            LONGEST_FLUSH_MILLIS);
     outbox = new Outbox(journal, spillDirectory);
     LogTail opened = null;
     long start;
@@ -162,7 +180,7 @@ public final class Relay implements AutoCloseable {
     tail.poll(listener, busy ? 1 : IDLE_WAIT_MILLIS);
     long pos = batcher.committedPos();
     boolean tell = pos > roundPos && nowMillis >= toldMillis + TELL_MILLIS;
-    if (tell || nowMillis >= flushedMillis + FLUSH_MILLIS) {
+    if (tell || nowMillis >= flushedMillis + flushMillis) {
       batcher.flush(tell);
       flushedPos = pos;
       flushedMillis = nowMillis;
