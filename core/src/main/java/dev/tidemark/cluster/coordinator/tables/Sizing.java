@@ -40,6 +40,11 @@ public final class Sizing {
    */
   private static final int TOPICS_PER_SHARD_AND_BROKER = 100;
 
+  /**
+   * However many brokers there are, one sender encodes a commit's batches and awaits its markers.
+   */
+  private static final int MOST_TOPICS_PER_SHARD = 512;
+
   /** So few fit the shards that any pipeline leaves to its small tables, on two brokers. */
   private static final int FEW_TOPICS = 800;
 
@@ -151,7 +156,8 @@ public final class Sizing {
             .distinct()
             .count();
     int count = topics > FEW_TOPICS ? brokers.getAsInt() : 1;
-    return count > 1 ? (int) Math.ceilDiv(topics, TOPICS_PER_SHARD_AND_BROKER * count) : 0;
+    int each = Math.min(TOPICS_PER_SHARD_AND_BROKER * count, MOST_TOPICS_PER_SHARD);
+    return count > 1 ? (int) Math.ceilDiv(topics, each) : 0;
   }
 
   private static int rounded(long shards) {

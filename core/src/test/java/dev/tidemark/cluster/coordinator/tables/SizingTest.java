@@ -64,6 +64,7 @@ class SizingTest {
     "4000, 3, shared, 8",
     "4000, 1, per-table, 8",
     "4000, 12, per-table, 8",
+    "8000, 12, per-table, 16",
     "20000, 3, per-table, 16",
     "20000, 8, per-table, 32"
   })
