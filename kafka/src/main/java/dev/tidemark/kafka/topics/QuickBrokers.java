@@ -73,7 +73,8 @@ final class QuickBrokers {
     var slowestFirst = new ArrayList<>(times.entrySet());
     slowestFirst.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
     Duration usual = slowestFirst.get(times.size() / 2).getValue();
-    double slowNanos = Math.max(SLOW_FACTOR * usual.toNanos(), usual.plus(LEAST_DELAY).toNanos());
+    long slowNanos =
+        Math.max((long) (SLOW_FACTOR * usual.toNanos()), usual.plus(LEAST_DELAY).toNanos());
     return slowestFirst.stream()
         .limit(times.size() / BROKERS_PER_SLOW_ONE)
         .filter(timed -> timed.getValue().toNanos() > slowNanos)
