@@ -6,16 +6,23 @@ import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.ClusterMessage.Ping;
 import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.config.Addresses;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.Retries;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.BrokerSettings;
 import dev.tidemark.local.Ports;
+import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Samples;
 import dev.tidemark.testing.TcpProxy;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,16 +30,22 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Broker 1 loses the controller, which is broker 0, or its clients, but not both. */
 class CutOffBrokerIT implements ControlTopics.Listener {
   private static final TopicPartition LEAD = new TopicPartition("p._lead", 0);
+  private static final Duration STOCK_SESSION = Duration.ofSeconds(9);
 
   private final List<InetSocketAddress> addresses =
       Stream.generate(CutOffBrokerIT::freeAddress).limit(2).toList();
@@ -43,8 +56,9 @@ class CutOffBrokerIT implements ControlTopics.Listener {
   private final List<Long> heard = new ArrayList<>();
   private long said;
 
-  @BeforeEach
-  void startBrokers(@TempDir Path directory) {
+  @TempDir private Path directory;
+
+  private void startBrokers(Duration session) {
     String first = "CLIENT://" + Addresses.format(addresses.getFirst());
     String proxied = "127.0.0.1:" + toController.port();
     // A broker goes on to the address that the controller advertises, so that is the proxy's too.
@@ -53,6 +67,8 @@ class CutOffBrokerIT implements ControlTopics.Listener {
             Map.of(
                 "controller.quorum.voters",
                 "0@" + Addresses.format(controller),
+                "broker.session.timeout.ms",
+                String.valueOf(session.toMillis()),
                 "advertised.listeners",
                 first + ",CONTROLLER://" + proxied),
             Map.of(
@@ -85,6 +101,7 @@ class CutOffBrokerIT implements ControlTopics.Listener {
 
   @Test
   void nodesHearEachOtherAgainOnceKafkaHasReplacedIt() {
+    startBrokers(STOCK_SESSION);
     try (Pipeline pipeline = open(brokers.getFirst().bootstrap());
         ControlTopics control = new ControlTopics(pipeline, "node")) {
       letSecondLead(LEAD);
@@ -104,6 +121,7 @@ class CutOffBrokerIT implements ControlTopics.Listener {
 
   @Test
   void aMergerReadsOnOnceKafkaHasReplacedIt() {
+    startBrokers(STOCK_SESSION);
     try (Pipeline relay = open(Addresses.format(addresses.getFirst()));
         Pipeline merger = open(Addresses.format(addresses.getLast()))) {
       relay.create();
@@ -122,6 +140,7 @@ class CutOffBrokerIT implements ControlTopics.Listener {
 
   @Test
   void aNodeSaysSoWhileItCannotReachABrokerThatIsAlive() {
+    startBrokers(STOCK_SESSION);
     try (Pipeline pipeline = open(Addresses.format(addresses.getFirst()))) {
       assertThat(pipeline.unreachedBroker()).isEmpty();
 
@@ -131,6 +150,43 @@ class CutOffBrokerIT implements ControlTopics.Listener {
 
       toSecond.cut(TcpProxy.Cut.NONE);
       Observe.await(() -> pipeline.unreachedBroker().isEmpty());
+    }
+  }
+
+  /** The broker stands for one that is far behind in making the logs of new topics. */
+  @Test
+  void aTakeoverDoesNotWaitForATopicThatItsLeaderHasYetToMake() {
+    startBrokers(Duration.ofHours(1));
+    try (Pipeline pipeline = open(Addresses.format(addresses.getFirst()))) {
+      pipeline.create();
+      Placement table = Samples.placement("p", "t", 0);
+      pipeline.catalog().add(List.of(new Catalog.Route(1, table)));
+      try (ShardLog log = pipeline.openShard(0, "owner")) {
+        Observe.commit(pipeline, log, 1);
+      }
+
+      toController.cut(TcpProxy.Cut.BOTH);
+      createLedBySecond(pipeline, table.topic());
+      Observe.await(() -> pipeline.topics().exists(table.topic()));
+
+      try (ShardLog log = pipeline.openShard(0, "successor")) {
+        assertThat(log.recover()).isPresent();
+        assertThat(log.takeOver(List.of()).holes()).isEqualTo(Holes.NONE);
+      }
+    }
+  }
+
+  /** An admin client might ask the second broker to, which cannot pass that on. */
+  private void createLedBySecond(Pipeline pipeline, String name) {
+    var topic =
+        new CreatableTopic().setName(name).setNumPartitions(-1).setReplicationFactor((short) -1);
+    topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(List.of(1, 0)));
+    var request = new CreateTopicsRequestData().setTimeoutMs(30_000);
+    request.topics().add(topic);
+    Node first = new Node(0, addresses.getFirst().getHostString(), addresses.getFirst().getPort());
+    try (BrokerClient brokerClient = pipeline.clients().brokerClient("test")) {
+      assertThat(Retries.cause(brokerClient.call(first, new CreateTopicsRequest.Builder(request))))
+          .isEqualTo(Errors.NONE);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.kafka.protocol.connection;
 import dev.tidemark.kafka.common.PipelineException;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -144,12 +145,15 @@ public final class BrokerClient implements AutoCloseable {
     return found;
   }
 
-  private List<MetadataResponse> askReplicas(Collection<TopicPartition> partitions) {
+  List<MetadataResponse> askReplicas(Collection<TopicPartition> partitions) {
     List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
     metadata.want(partitions);
     List<MetadataResponse> answers =
         names.isEmpty() ? List.of() : TopicMetadata.confirmed(this, names, partitions);
-    answers.forEach(answer -> metadata.updateWithCurrentRequestVersion(answer, true, now()));
+    // A broker that has yet to hear of new topics must not have the last word.
+    answers.stream()
+        .sorted(Comparator.comparingInt(answer -> -answer.errors().size()))
+        .forEach(answer -> metadata.updateWithCurrentRequestVersion(answer, true, now()));
     return answers;
   }
 
@@ -162,15 +166,17 @@ public final class BrokerClient implements AutoCloseable {
     return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID).hashCode();
   }
 
-  /**
-   * As it was last heard of. Empty before Kafka 4.0, where a broker that restarts quickly can go on
-   * under the same epoch (KAFKA-18106).
-   */
+  /** As it was last heard of. Empty unless it {@link #hasReliableLeaderEpochs}. */
   public Optional<Integer> leaderEpoch(TopicPartition partition) {
+    return hasReliableLeaderEpochs() ? metadata.currentLeader(partition).epoch : Optional.empty();
+  }
+
+  /** Before Kafka 4.0 a broker that restarts quickly can go on under the same one (KAFKA-18106). */
+  boolean hasReliableLeaderEpochs() {
     return Optional.ofNullable(apiVersions.getFinalizedFeaturesInfo().finalizedFeatures)
         .map(features -> features.get("metadata.version"))
         .filter(version -> version >= KAFKA_4)
-        .flatMap(_ -> metadata.currentLeader(partition).epoch);
+        .isPresent();
   }
 
   /** Why {@link #leaders} left this partition out. */

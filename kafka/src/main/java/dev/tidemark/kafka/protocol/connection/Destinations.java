@@ -25,14 +25,21 @@ public final class Destinations {
     return destinations.stream().map(Destinations::partition).collect(toSet());
   }
 
-  /** As their true leaders say. Leaves out those that are missing or denied. */
+  /**
+   * As their true leaders say. Leaves out those that are missing, denied or {@link UnmadePartitions
+   * unmade}.
+   */
   public static Map<Destination, Offsets.Next> ends(
       BrokerClient brokerClient, Set<Destination> destinations) {
+    Set<TopicPartition> left = brokerClient.existing(partitions(destinations));
+    Map<TopicPartition, Long> found =
+        new HashMap<>(OffsetLookup.END.ask(brokerClient, left).offsets());
+    left.removeAll(found.keySet());
+    left.removeAll(UnmadePartitions.among(brokerClient, left));
+    found.putAll(new Fetches(brokerClient, () -> {}).ends(left));
     Map<Destination, Offsets.Next> ends = new HashMap<>();
-    new Fetches(brokerClient, () -> {})
-        .ends(brokerClient.existing(partitions(destinations)))
-        .forEach(
-            (at, end) -> ends.put(of(at), new Offsets.Next(brokerClient.topicId(at.topic()), end)));
+    found.forEach(
+        (at, end) -> ends.put(of(at), new Offsets.Next(brokerClient.topicId(at.topic()), end)));
     return ends;
   }
 

@@ -4,10 +4,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -26,6 +28,9 @@ public enum OffsetLookup {
   /** {@code error} is why one of the partitions was left out, if any was. */
   public record Answer(Map<TopicPartition, Long> offsets, Errors error) {}
 
+  private static final Set<Errors> UNKNOWN =
+      Set.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.NOT_LEADER_OR_FOLLOWER);
+
   private final long timestamp;
   private final IsolationLevel isolation;
 
@@ -43,18 +48,36 @@ public enum OffsetLookup {
       }
     }
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    for (AbstractResponse answer : brokerClient.callLeaders(leaders, this::request)) {
-      for (var topic : ((ListOffsetsResponse) answer).topics()) {
-        for (var result : topic.partitions()) {
-          if (result.errorCode() == Errors.NONE.code()) {
-            offsets.put(new TopicPartition(topic.name(), result.partitionIndex()), result.offset());
-          } else {
-            error = Errors.forCode(result.errorCode());
-          }
-        }
+    for (var result : results(brokerClient, leaders).entrySet()) {
+      if (result.getValue().errorCode() == Errors.NONE.code()) {
+        offsets.put(result.getKey(), result.getValue().offset());
+      } else {
+        error = Errors.forCode(result.getValue().errorCode());
       }
     }
     return new Answer(offsets, error);
+  }
+
+  /**
+   * Those of these partitions whose brokers say that they do not lead them, or do not know them.
+   */
+  Set<TopicPartition> unknownTo(BrokerClient brokerClient, Map<TopicPartition, Node> leaders) {
+    var results = results(brokerClient, leaders);
+    results.values().removeIf(result -> !UNKNOWN.contains(Errors.forCode(result.errorCode())));
+    return results.keySet();
+  }
+
+  private Map<TopicPartition, ListOffsetsPartitionResponse> results(
+      BrokerClient brokerClient, Map<TopicPartition, Node> leaders) {
+    Map<TopicPartition, ListOffsetsPartitionResponse> results = new HashMap<>();
+    for (AbstractResponse answer : brokerClient.callLeaders(leaders, this::request)) {
+      for (var topic : ((ListOffsetsResponse) answer).topics()) {
+        for (var result : topic.partitions()) {
+          results.put(new TopicPartition(topic.name(), result.partitionIndex()), result);
+        }
+      }
+    }
+    return results;
   }
 
   private ListOffsetsRequest.Builder request(List<TopicPartition> partitions) {

@@ -6,6 +6,7 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.OffsetLookup;
 import dev.tidemark.kafka.protocol.connection.Retries;
+import dev.tidemark.kafka.protocol.connection.UnmadePartitions;
 import dev.tidemark.merge.delivery.Manifest;
 import java.util.Collection;
 import java.util.HashMap;
@@ -72,7 +73,8 @@ final class TransactionMarkers {
 
   /**
    * What is left out stays closed whichever replica leads next. Waits for partitions that have no
-   * leader, or a marker that is not replicated, and passes over those that are missing or denied.
+   * leader, or a marker that is not replicated, and passes over those that are missing, denied or
+   * unmade.
    */
   Set<Open> missing(Collection<TopicPartition> partitions, long producerId) {
     return missing(partitions, producerId, _ -> {});
@@ -124,6 +126,9 @@ final class TransactionMarkers {
                   one -> found.epochs().merge(one.producerId(), one.producerEpoch(), Math::max));
         }
       });
+      List<TopicPartition> unanswered =
+          left.stream().filter(one -> !ends.containsKey(one)).toList();
+      left.removeAll(UnmadePartitions.among(brokerClient, unanswered));
       if (!left.isEmpty()) {
         boolean answered = stable.offsets().keySet().containsAll(left);
         retries.failed(answered ? Errors.NOT_ENOUGH_REPLICAS : stable.error());
