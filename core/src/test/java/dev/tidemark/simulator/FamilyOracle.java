@@ -481,7 +481,7 @@ final class FamilyOracle implements Judge {
           .tailMap(fromPos, false)
           .forEach((pos, write) ->
               require(
-                  isAccountedFor(table, pos, write.halves().size()),
+                  isAccountedFor(table, pos, write.halves().size(), mayHaveGaps.test(table)),
                   "the change to %s at %d has no event, and is in none of %s",
                   table,
                   pos,
@@ -511,15 +511,17 @@ final class FamilyOracle implements Judge {
         .map(topic -> topic + ".events");
   }
 
-  private boolean isAccountedFor(TableName table, long pos, int halves) {
+  /** The gap that begins another topic covers all before it, but excuses no loss in the former. */
+  private boolean isAccountedFor(TableName table, long pos, int halves, boolean mayHaveGaps) {
     int lacking = halves - events.getOrDefault(new Event(table, pos), List.of()).size();
     // A lane that this very transaction makes has none of the changes from before that.
     boolean precedeTheLane =
         lacking == edges.halvesBeforeAnArrival.getOrDefault(List.of(table, pos), 0);
     return lacking == 0
-        || (setup.hasEvents() ? gapRecords : gaps)
-            .getOrDefault(table, Set.of()).stream()
-                .anyMatch(gap -> gap.from() < pos && pos <= gap.to())
+        || (mayHaveGaps
+            && (setup.hasEvents() ? gapRecords : gaps)
+                .getOrDefault(table, Set.of()).stream()
+                    .anyMatch(gap -> gap.from() < pos && pos <= gap.to()))
         || isInAShardsGap(table, pos, pos)
         || (precedeTheLane && isInAShardsGap(table, pos, pos - 1));
   }
