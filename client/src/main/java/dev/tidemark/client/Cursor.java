@@ -414,7 +414,9 @@ final class Cursor {
 
   /** Nothing says where the jump ended, so the gap has to cover any record that followed it. */
   private void jumpEarly(long lastSeq, long pos) {
-    if (!earlyMayJump && !jumpsTo(earlySeq, lastSeq)) {
+    if (!earlyMayJump
+        && !jumpsTo(earlySeq, lastSeq)
+        && !schemas.areInAnEventsTopic(laneReport.id(), earlySeq + 1, lastSeq)) {
       throw missing(true, lastSeq);
     }
     earlySeq = lastSeq;

@@ -26,8 +26,17 @@ final class Schemas {
   /** Partitions of one table have the same columns, and new ones can come for ever. */
   private final Map<List<Schema.Column>, List<Schema.Column>> distinctColumns = new HashMap<>();
 
-  /** {@code earlySeq} is zero in a record from before 0.5.0. */
-  private record Version(long seq, long earlySeq, boolean readable, Schema schema, Schema early) {
+  /**
+   * @param earlySeq zero in a record from before 0.5.0
+   * @param hasEventsTopic whether the early seqs count the records of that topic
+   */
+  private record Version(
+      long seq,
+      long earlySeq,
+      boolean hasEventsTopic,
+      boolean readable,
+      Schema schema,
+      Schema early) {
     boolean hasBegun(long lastSeq, long pos) {
       return seq <= lastSeq || (seq == lastSeq + 1 && schema.pos() <= pos);
     }
@@ -38,6 +47,7 @@ final class Schemas {
           && earlySeq >= former.earlySeq
           && (earlySeq > 0) == (former.earlySeq > 0)
           && schema.pos() >= former.schema.pos()
+          && hasEventsTopic == former.hasEventsTopic
           && readable == former.readable
           && isAlike(schema, former.schema)
           && isAlike(early, former.early);
@@ -127,6 +137,7 @@ final class Schemas {
         new Version(
             json.number("seq"),
             json.has("early_seq") ? json.number("early_seq") : 0,
+            json.flag("events"),
             LaneReport.isReadable(json),
             schema,
             json.has("early") ? schema(json, json.object("early")) : schema);
@@ -219,6 +230,20 @@ final class Schemas {
     Set<String> all = identities.getOrDefault(table, Set.of());
     return all.contains(table)
         && all.stream().filter(one -> !one.equals(table)).limit(1).anyMatch(identity::equals);
+  }
+
+  /** Whether all of these early seqs are those of an events topic, and so are not in early. */
+  boolean areInAnEventsTopic(LaneId lane, long firstSeq, long lastSeq) {
+    long unexplained = lastSeq;
+    for (Version version : newestFirst.getOrDefault(lane, new ArrayDeque<>(0))) {
+      if (version.earlySeq <= unexplained) {
+        if (!version.hasEventsTopic || version.earlySeq <= firstSeq) {
+          return version.hasEventsTopic;
+        }
+        unexplained = version.earlySeq - 1;
+      }
+    }
+    return false;
   }
 
   boolean hasBaseFrom(LaneId lane, long seq) {

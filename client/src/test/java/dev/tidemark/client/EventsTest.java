@@ -14,6 +14,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a consumer of events gets, and in which order. */
 class EventsTest {
@@ -436,5 +438,40 @@ class EventsTest {
             .isSorted();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlySeqsThatWentToAnEventsTopicAreAGapAndNoLoss(boolean isDropped) {
+    Table table = script.table("s.t");
+    table.early(1);
+    table.writeToAnEventsTopic(3);
+    if (isDropped) {
+      table.forget();
+    } else {
+      table.describe("n", "json");
+      script.pos++;
+      table.early(2);
+    }
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+
+    assertThat(script.values()).isEqualTo(isDropped ? List.of(1L) : List.of(1L, 2L));
+    assertThat(script.position("s.t").gapPos()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostEarlyRecordNextToThoseOfAnEventsTopicIsStillMissed(boolean isBefore) {
+    Table table = script.table("s.t");
+    table.earlySeq += isBefore ? 1 : 0;
+    table.writeToAnEventsTopic(3);
+    table.describe("n", "json");
+    table.earlySeq += isBefore ? 0 : 1;
+    script.report();
+    script.open(wanted().events());
+
+    assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
   }
 }

@@ -86,6 +86,12 @@ final class Script {
       describe("n", "json", described + json("'live':true,"));
     }
 
+    /** They count as early records, until it is described again. */
+    void writeToAnEventsTopic(int events) {
+      describe("n", "json", described + json("'events':true,"));
+      earlySeq += events;
+    }
+
     private void describe(String column, String format, String more) {
       topics.append(
           new TopicPartition("p.schemas", 0),

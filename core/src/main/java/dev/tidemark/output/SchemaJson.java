@@ -65,6 +65,9 @@ public final class SchemaJson {
     if (lane.earlySeq() > 0) {
       json.put("early_seq", lane.earlySeq());
     }
+    if (lane.index() == 0 && capture.events() != null) {
+      json.put("events", true);
+    }
     if (lane.live()) {
       json.put("live", true);
     }

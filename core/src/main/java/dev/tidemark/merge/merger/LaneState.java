@@ -311,10 +311,15 @@ final class LaneState {
 
   /** Its table's events go here from now on, and nothing else changes. */
   void redirectEvents(@Nullable EventsTopic next) {
+    boolean wroteEvents = writesEvents();
     announceOtherEvents(next);
     setTable(table().capture().withEvents(next));
     if (output.isStarted()) {
       output.setCapture(output.capture().withEvents(next));
+    }
+    if (wroteEvents != writesEvents()) {
+      // Consumers of early must know which of its seqs they will not find there.
+      output.describe(table().capture());
     }
     shard.mustSave = true;
   }

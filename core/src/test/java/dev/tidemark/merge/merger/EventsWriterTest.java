@@ -75,6 +75,20 @@ class EventsWriterTest {
   }
 
   @Test
+  void theSchemasTopicSaysWhichEarlySeqsAreThoseOfAnEventsTopic() {
+    shard.goLiveWithARow(PLAIN);
+    shard.schemas.clear();
+    long generation = shard.lane().generation();
+
+    shard.mark(new Mark.Start(TABLE, 0, generation, true, 0, 0, 0, false, false, 0, true));
+    shard.insert(TABLE);
+    shard.mark(new Mark.Start(PLAIN, 0, generation, true, 0, 0, 0, false, false, 0, true));
+
+    assertThat(shard.events).hasSize(2);
+    assertThat(shard.schemas).extracting(List::getLast).containsExactly(1L, 3L);
+  }
+
+  @Test
   void eventsGoOnAboveAbortedSeqsWithNoneMissingWhenTheTablesOwnTopicIsLost() {
     shard.goLiveWithARow(TABLE);
     long lostPos = shard.pos;
