@@ -39,12 +39,15 @@ final class Stalls {
   /** Once the cause is known, it takes less to show that a cut was not enough. */
   private static final double AFTER_CUT = 4;
 
-  /** A comparison halves the rate, so each that finds nothing puts the next off twice as long. */
+  /**
+   * A comparison halves the rate for as long as a short copy lasts, so the first waits for this much
+   * copying. Each that finds nothing puts the next off twice as long.
+   */
   private static final int SHORTEST_WAIT_SAMPLES = 1200;
 
   private static final int LONGEST_WAIT_SAMPLES = 7200;
 
-  /** The samples at which the latest stalls began. */
+  /** The samples at which the latest stalls began. Only those with the copy are counted. */
   private final Deque<Long> recent = new ArrayDeque<>();
 
   /** Draws which turn of a pair comes first, so that no periodic job can keep in step. */
@@ -52,7 +55,7 @@ final class Stalls {
 
   private long samples;
   private boolean wasStalled;
-  private long waitEnd;
+  private long waitEnd = SHORTEST_WAIT_SAMPLES;
   private int waitSamples = SHORTEST_WAIT_SAMPLES;
   private boolean comparing;
   private int pairSamples;
@@ -68,7 +71,7 @@ final class Stalls {
    * goes on to compare at whatever rate it is cut to.
    */
   boolean add(boolean stalled, boolean copying) {
-    samples++;
+    samples += copying ? 1 : 0;
     boolean began = stalled && !wasStalled;
     wasStalled = stalled;
     if (comparing) {

@@ -17,8 +17,11 @@ class StallsTest {
   private int stoppedSamples;
 
   @Test
-  void stallsThatKeepToTheCopysTurnsAreBlamedOnItWithinAMinute() {
-    run(SAMPLES_PER_HOUR / 60, sample -> sample % 20 == 0 && !stalls.stopsCopy());
+  void stallsThatKeepToTheCopysTurnsAreBlamedOnItInItsSecondMinute() {
+    IntPredicate withCopy = sample -> sample % 20 == 0 && !stalls.stopsCopy();
+    run(SAMPLES_PER_HOUR / 60, withCopy);
+    assertThat(stoppedSamples).isZero();
+    run(SAMPLES_PER_HOUR / 60, withCopy);
     assertThat(blamed).isPositive();
   }
 
