@@ -19,4 +19,4 @@ A needless cut costs 28% for six minutes. In a model whose writers wander betwee
 - `BrakeTest` still does not hold for every seed: up to 10 in 100 fail a case. None now does so by reading too fast, which 9 did. One takes writers for behind, and the rest are too slow.
   Control periods of 12 rounds made that up to 30. A higher threshold of proof missed the margin in 10.
 
-**Tests.** `BrakeTest.aLongCopyKeepsTheWritersP99WithinTheMargin` passes. `aCopyThatCausesOnlyShortStallsKeepsTheWritersP99WithinTheMargin` is marked as a known issue. Both are models of the source.
+**Tests.** `BrakeTest.aLongCopyKeepsTheWritersP99WithinTheMargin` passes. So does `aCopyThatCausesOnlyShortStallsKeepsTheWritersP99WithinTheMargin`, since the brake [judges short stalls](../writers-tail.md), where their causes are traced too. Both are models of the source.

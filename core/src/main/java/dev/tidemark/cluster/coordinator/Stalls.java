@@ -40,8 +40,8 @@ final class Stalls {
   private static final double AFTER_CUT = 4;
 
   /**
-   * A comparison halves the rate for as long as a short copy lasts, so the first waits for this much
-   * copying. Each that finds nothing puts the next off twice as long.
+   * A comparison halves the rate for as long as a short copy lasts, so the first waits for this
+   * much copying. Each that finds nothing puts the next off twice as long.
    */
   private static final int SHORTEST_WAIT_SAMPLES = 1200;
 
