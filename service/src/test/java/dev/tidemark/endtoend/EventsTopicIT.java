@@ -114,6 +114,14 @@ class EventsTopicIT {
       assertThat(ops(topics.read(topic))).startsWith("gap").endsWith("insert");
       assertThat(generations(rig)).isEqualTo(generations);
 
+      topics.refuseWrites(topic, true);
+      server.execute("UPDATE cards SET id = 5 WHERE id = 3");
+      Programs.await("it is parked", () -> rig.run("status").out().contains("failed"));
+      topics.delete(topic);
+      Programs.await("it is delivered", () -> !rig.run("status").out().contains("failed"));
+      awaitLive(rig);
+      assertThat(ops(topics.read(topic))).containsExactly("update", "gap");
+
       rig.set("tables.\"public.cards\".exclude_columns", List.of("phone"));
       rig.restartNodesInTurn();
       awaitLive(rig);

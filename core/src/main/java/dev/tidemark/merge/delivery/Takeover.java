@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,6 +88,7 @@ public final class Takeover {
   private final Map<Destination, Offsets.Next> ends = new TreeMap<>();
   private final Map<Destination, CommitScan> scans = new TreeMap<>();
   private final Set<Destination> wentBack = new TreeSet<>();
+  private final Set<Destination> madeAgain = new TreeSet<>();
   private final Map<Destination, Written> ahead = new TreeMap<>();
 
   /** The tracks that have lost parked records. */
@@ -153,6 +155,9 @@ public final class Takeover {
           Offsets.Next end = ends.getOrDefault(one, Offsets.Next.START);
           if (end.lacks(at)) {
             wentBack.add(one);
+            if (!end.isInTopicOf(at)) {
+              madeAgain.add(one);
+            }
           } else if (end.isInTopicOf(at)) {
             scans.put(one, new CommitScan(at, end));
             partitions.trust(one);
@@ -241,7 +246,11 @@ public final class Takeover {
   /** Nothing may follow a hole, and a fresh copy does not need what was parked before it. */
   private void handOver() {
     counted.keySet().removeAll(wentBack);
-    backlogs.keySet().removeIf(track -> cut.contains(track) || wentBack.contains(track.to()));
+    Set<Destination> anew = newEventsTopics();
+    backlogs
+        .keySet()
+        .removeIf(track ->
+            cut.contains(track) || (wentBack.contains(track.to()) && !anew.contains(track.to())));
     Map<Destination, LongPredicate> hidden = new TreeMap<>();
     counted.forEach((one, at) -> hidden.put(one, end -> agrees(one, at, end)));
     hidden.keySet().removeAll(ends.keySet());
@@ -249,6 +258,23 @@ public final class Takeover {
         new Offsets(counted, backlogs, strays),
         hidden,
         ends.getOrDefault(parked, Offsets.Next.START).offset());
+  }
+
+  /**
+   * No copy brings events back, so those that are parked begin a topic that was made again. That
+   * has no hole for them to follow, and its gap record comes behind them.
+   */
+  private Set<Destination> newEventsTopics() {
+    if (backlogs.isEmpty() || madeAgain.isEmpty()) {
+      return Set.of();
+    }
+
+    Outlet<?> outlet = delivery.outlet();
+    return outlet.lastReport().stream()
+        .flatMap(report -> report.lanes().stream())
+        .flatMap(lane -> outlet.events(lane).stream())
+        .filter(madeAgain::contains)
+        .collect(Collectors.toSet());
   }
 
   /** A topic that was made again, and may be, has nothing to agree with. */
