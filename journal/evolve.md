@@ -31,7 +31,7 @@ Whether the rows are altered, and whether the lane stays live, are two questions
 ## Invariants
 
 1. **A lane's records, with each alteration applied where it stands, add up to its rows.** A repair and `verify` read them back by that same rule, so they check what a consumer holds.
-2. **Every value in a record fits the schema of that record.** A wider integer admits the old values. Any other new type is a `drop` of a column that stays, and the repair brings its values.
+2. **Every value in a record fits the schema of that record.** A wider integer admits the old values. Any other new type was a `drop` of a column that stays, and the repair brought its values. [Its old values now stand](keyed-sinks-and-migrations.md#telling-a-sink-of-every-migration), so a repair's `before` is the exception.
 3. **No alteration moves a row to another lane or Kafka key's partition.** Lane columns go by id, in the lane and in the catalog.
 4. **Only the source's word keeps a lane live.** Whatever is guessed, such as NULL for a new column, is followed by a repair.
 5. **A chunk that follows an alteration counts only if its token saw the DDL.** The DDL holds an exclusive lock, so such a read has seen every earlier change to the table. No window or staged row is ever converted.

@@ -34,12 +34,35 @@ An image goes by places, so a reader must know where they change. A column that 
 A retyped column became NULL until its repair, with no record to say so. A Flink job that takes each `before` back never lost the old numbers: `numeric(12,2)` to `numeric(14,4)` gave it a sum of 104.75 for 52.25.
 Where the new scale has room for the old number, the column is now renamed to itself instead. Older records are read by their own type, and `before` has the old number in the new one.
 
+## Telling a sink of every migration
+
+A sink holds each key's last `after`, by the columns' names. So that is now the whole alteration of a `debezium` table: a name that stays keeps its values, and a new one has none. Only a plain drop is followed at once. For the rest the table is `pending`, and its repair finds what differs.
+`"evolve_silently"` keeps the log's alteration, for those who run the DDL in their sinks.
+
+| a value whose type has changed | outcome |
+|---|---|
+| NULL in `before` | Doubled a Flink job's sums in silence. |
+| Delete each row, and copy | Exact, but every key goes, with all that cascades from it. This was 0.8.0. |
+| The old text in the new type where it fits | `1.25` fits no integer, so some sums would still double. |
+| **The old value in its old type** | Chosen. `before` and `after` have a schema each, so `before` is just what an earlier `after` was. |
+
+Reading back turns such a cell into a `FormerValue`, which names its type. It differs from any value of the source, and lasts through an interrupted repair and a further migration. `source.before_types` lets it be read back, and digests leave its mark out, so `checksum` keeps its definition.
+A column that takes a dropped one's name gets the same mark with no value, as the topic's records no longer show what a sink has there.
+
+In `json` and `arrow` only three kinds of value exist, so within a kind no record is needed, and the repair sends only the rows whose text differs. Across kinds a consumer's `5` would not equal a `before` of `"5"`, and `'abc'` fits no vector of integers.
+Those tables get a truncate and a copy: one record for each row, where NULL and a repair took two.
+
+**The cost.** A default or a rename in a keyed `debezium` table of N rows was free. It now reads the table and its topic once, and sends up to N updates, during which the table is not `exact` and changes to rows that are not yet covered go to `early`.
+`EvolveIT` counts 3,000 updates for each migration of 3,000 rows. It was not timed. A table whose records have expired stops there, as at any other repair.
+
 ## What is left
 
 - A key with other names is another Kafka key, so the old ones are deleted.
 - An edit of the exclusions still deletes each row, as that is what takes an excluded value out of a sink.
-- Any other new type still deletes each row. The old value may not fit the record's schema, and NULL in `before` doubled sums silently, which is worse. More pairs of types could keep their values.
+- After a rename or a drop, `before` lacks the former column, so a Flink job that reads it must go by key.
+- A name that was dropped under 0.8.0, or silently, is not remembered.
+- An events topic gets no record for a migration, so the handover's sink needs the DDL.
 
 ## Tests
 
-`MigrationsIT` has a table for each of 26 migrations, behind one Connect worker, a Flink job that goes by key and one that does not. A trigger in the sink notes each delete. The simulator has no types, so wider keys are only there and in `WidenedKeysTest`.
+`MigrationsIT` has a table for each of 32 migrations, behind one Connect worker, a Flink job that goes by key and one that does not. A trigger in the sink notes each delete. The simulator has no types, so wider keys are only there and in `WidenedKeysTest`.
