@@ -13,6 +13,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.output.OutputRow;
 import dev.tidemark.source.gate.GateHistories;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -100,6 +101,8 @@ final class Broker {
 
   final IdentityHashMap<Oracle.Sent, Capture> captures = new IdentityHashMap<>();
 
+  private final IdentityHashMap<Oracle.Sent, OutputRow> writtenRows = new IdentityHashMap<>();
+
   Broker(World world, Oracle oracle, int shardCount) {
     this(world, oracle, oracle, shardCount);
   }
@@ -145,11 +148,17 @@ final class Broker {
         .toList();
   }
 
+  /** A judge's record as a repair decodes it, with the marks on its former values. */
+  OutputRow readBack(Oracle.Sent judged) {
+    return writtenRows.get(judged);
+  }
+
   private void store(Topics topics, Oracle.Sent sent) {
     committed.add(sent);
     keyOracle.committed(sent, captures.get(sent));
     Oracle.Sent read = sent.asRead();
     captures.put(read, captures.get(sent));
+    writtenRows.put(read, sent.row());
     judge.committed(shards.indexOf(topics), read);
   }
 

@@ -180,7 +180,7 @@ record SimulatedPipeline(Broker broker, Host host)
     long seq = firstSeq - 1;
     for (Oracle.Sent sent : all.subList(broker.expiredRecords.getOrDefault(id, 0), all.size())) {
       if (sent.row().seq() == seq + 1 && seq < lastSeq && sent.row().pos() <= lastPos) {
-        sink.accept(sent.row());
+        sink.accept(broker.readBack(sent));
         seq++;
       }
     }
