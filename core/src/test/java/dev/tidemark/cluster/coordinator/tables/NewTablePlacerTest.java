@@ -80,6 +80,24 @@ class NewTablePlacerTest {
   }
 
   @Test
+  @KnownIssue("a key that passes to an attached table has its events in two Kafka partitions")
+  void attachedTablesThatShareOnlyADebeziumEventsTopicWriteToOneKafkaPartition() {
+    String settings =
+        "output = { format = 'debezium', events = true, events_topic = '{name}.{root}.events' }";
+    for (int shard = 0; shard < 2; shard++) {
+      Placement table = Samples.placement("p", "t" + shard, shard);
+      catalog.add(List.of(new Catalog.Route(7 + shard, table)));
+      Shape attached =
+          Samples.capture(table, Format.DEBEZIUM)
+              .shape()
+              .withAttachment(new Attachment(5, "s", false, true, PARENT));
+      var _ = placer(settings).redirects(List.of(attached));
+    }
+
+    assertThat(catalog.eventsTopics().stream().map(Placement::shards).distinct()).hasSize(1);
+  }
+
+  @Test
   @KnownIssue("a partition that must move to other shards has a gap from its attach to its move")
   void aDebeziumTableThatIsAttachedHasItsParentsEventsAtOnceWhicheverShardItIsIn() {
     String settings = IN_PARENT + "output.format = 'debezium'";
