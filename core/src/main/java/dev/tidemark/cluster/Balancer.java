@@ -1,6 +1,7 @@
 package dev.tidemark.cluster;
 
 import dev.tidemark.cluster.NodeReport.Reach;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class Balancer {
   private static final int NEWCOMER_MARGIN = SHARD_WEIGHT / 2;
   private static final int LOAD_MARGIN = 400;
   private static final long LOAD_MOVE_INTERVAL_MILLIS = 30_000;
+  private static final SlowMachines SLOW = new SlowMachines(3, Duration.ofMillis(1));
   private static final String NOBODY = "";
 
   private final String coordinator;
@@ -88,7 +91,7 @@ final class Balancer {
     if (nodes.isEmpty()) {
       return;
     }
-    List<LiveNode> takers = preferring(nodes, LiveNode::available);
+    List<LiveNode> takers = takers(nodes);
     Map<String, LiveNode> keepers = new HashMap<>();
     nodes.forEach(node -> keepers.put(node.id(), node));
     placeRelay(keepers.get(relay), takers, sourceIsUp);
@@ -116,7 +119,7 @@ final class Balancer {
     if (nodes.isEmpty()) {
       return;
     }
-    List<LiveNode> takers = preferring(nodes, LiveNode::available);
+    List<LiveNode> takers = takers(nodes);
     Collections.fill(mergers, NOBODY);
     locate(nodes);
     addUp();
@@ -131,6 +134,14 @@ final class Balancer {
     for (int shard = 0; shard < mergers.size(); shard++) {
       move(shard, lightest(takers, 0));
     }
+  }
+
+  /** A slow node gets no role. It keeps those that it has, as a move would cost them seconds. */
+  private static List<LiveNode> takers(List<LiveNode> nodes) {
+    List<LiveNode> available = preferring(nodes, LiveNode::available);
+    Set<String> slow =
+        SLOW.among(available.stream().collect(Collectors.toMap(LiveNode::id, LiveNode::lateness)));
+    return preferring(available, node -> !slow.contains(node.id()));
   }
 
   private void measure(List<LiveNode> nodes) {

@@ -4,6 +4,8 @@ import dev.tidemark.cluster.ClusterMessage.Beat;
 import dev.tidemark.cluster.ClusterMessage.Phase;
 import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.cluster.NodeReport.Reach;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,11 @@ record LiveNode(
   /** A node that has not been heard yet counts as a machine of its own. */
   String machine() {
     return beat == null ? id : beat.who().host();
+  }
+
+  /** How late its sleeping threads wake. */
+  Duration lateness() {
+    return Duration.of(beat == null ? 0 : beat.vitals().effort().lateMicros(), ChronoUnit.MICROS);
   }
 
   int readerSessions() {

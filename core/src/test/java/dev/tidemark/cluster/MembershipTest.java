@@ -91,6 +91,18 @@ class MembershipTest {
     assertThat(cluster.assignment()).isEqualTo(spread);
   }
 
+  @RepeatedTest(10)
+  void aNodeWhoseThreadsWakeLateGetsNoShardUntilThatEnds(RepetitionInfo repetition) {
+    SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 6, QUOTAS);
+    Peer slow = cluster.peers.getLast();
+    slow.lateMicros = 3000;
+    cluster.run(100_000);
+    assertThat(cluster.assignment().rolesOf(slow.id)).doesNotContain("merger", "relay");
+    slow.lateMicros = 200;
+    cluster.run(5000);
+    assertThat(cluster.assignment().shardsOf(slow.id)).hasSizeGreaterThanOrEqualTo(2);
+  }
+
   private static Collection<Long> byMachine(SimulatedCluster cluster, Collection<String> nodes) {
     return nodes.stream()
         .collect(Collectors.groupingBy(node -> cluster.peer(node).machine, Collectors.counting()))

@@ -56,6 +56,7 @@ final class SimulatedCluster {
     int readerCapacity = 8;
     Fitness fitness = Fitness.FIT;
     boolean cold;
+    int lateMicros = 200;
     long readBytesPerSecond;
     Map<String, ReadRate> serverRates = Map.of();
     boolean capped;
@@ -167,7 +168,7 @@ final class SimulatedCluster {
           cold,
           null,
           null,
-          Effort.NONE);
+          new Effort(0, 0, lateMicros));
     }
   }
 

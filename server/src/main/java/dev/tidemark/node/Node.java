@@ -50,6 +50,7 @@ public final class Node implements AutoCloseable {
   private final RoleSupervisor roleSupervisor;
   private final Membership membership;
   private final Inbox inbox = new Inbox();
+  private final WakeUpGauge wakeUps = new WakeUpGauge();
   private final StartUpCheck startUpCheck;
   private volatile Optional<Assignment> assignment = Optional.empty();
   private volatile @Nullable String error;
@@ -77,6 +78,8 @@ public final class Node implements AutoCloseable {
    * @param http the URL of this node's status page, if it serves one
    */
   public Node(Config config, Pipeline pipeline, Source source, @Nullable String http) {
+    // The first roles are given out by what it has measured.
+    wakeUps.start();
     Preflight.checkCompression();
     Preflight.checkSpillDirectory(config.node().spillDirectory());
     BooleanSupplier reachedBefore = () -> Preflight.hasReached(pipeline, source);
@@ -99,7 +102,8 @@ public final class Node implements AutoCloseable {
     identity = new NodeIdentity(id, hostName(), ProcessHandle.current().pid(), http);
     control = kafkaWait.get(() -> new ControlTopics(pipeline, id));
     roleSupervisor =
-        kafkaWait.get(() -> new RoleSupervisor(config, pipeline, source, inbox, this::fail));
+        kafkaWait.get(
+            () -> new RoleSupervisor(config, pipeline, source, inbox, wakeUps, this::fail));
     Quotas quotas =
         new Quotas(
             pipeline.shards(),
@@ -213,6 +217,7 @@ public final class Node implements AutoCloseable {
   /** Stops the roles, and tells the cluster if they all ended in time. */
   @Override
   public void close() {
+    wakeUps.close();
     try (control) {
       roleSupervisor.stop();
       // A node that was refused says nothing, as its first word would end those of an earlier

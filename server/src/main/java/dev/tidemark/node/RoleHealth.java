@@ -32,6 +32,7 @@ final class RoleHealth {
   private final CopyService reading;
   private final DiskHealth diskHealth;
   private final Pipeline pipeline;
+  private final WakeUpGauge wakeUps;
   private final CpuGauge cpuGauge = new CpuGauge();
 
   private Map<Integer, Integer> shardLoads = Map.of();
@@ -47,7 +48,9 @@ final class RoleHealth {
       Gates gates,
       CopyService reading,
       DiskHealth diskHealth,
-      Pipeline pipeline) {
+      Pipeline pipeline,
+      WakeUpGauge wakeUps) {
+    this.wakeUps = wakeUps;
     this.pipeline = pipeline;
     this.budgets = budgets;
     this.workers = workers;
@@ -104,7 +107,7 @@ final class RoleHealth {
             .or(pipeline::trimRefusal)
             .orElse(null),
         reading.lastingFailure().or(gates.health::warning).orElse(null),
-        new Effort(cpu, reading.busyThousandths()));
+        new Effort(cpu, reading.busyThousandths(), wakeUps.lateMicros()));
   }
 
   /** Puts the error of the coordinator's last failing duty, if any, on its coordinator state. */

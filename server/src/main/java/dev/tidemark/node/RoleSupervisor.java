@@ -53,7 +53,12 @@ final class RoleSupervisor {
   private @Nullable CoordinatorRoles coordinatorRoles;
 
   RoleSupervisor(
-      Config config, Pipeline pipeline, Source source, Mailbox mailbox, Consumer<Throwable> onBug) {
+      Config config,
+      Pipeline pipeline,
+      Source source,
+      Mailbox mailbox,
+      WakeUpGauge wakeUps,
+      Consumer<Throwable> onBug) {
     self = mailbox.self();
     this.config = config;
     this.pipeline = pipeline;
@@ -82,7 +87,7 @@ final class RoleSupervisor {
     DiskHealth diskHealth =
         new DiskHealth(
             config.node().spillDirectory(), Thread::startVirtualThread, DiskCalls::underWay);
-    roleHealth = new RoleHealth(budgets, workers, gates, reading, diskHealth, pipeline);
+    roleHealth = new RoleHealth(budgets, workers, gates, reading, diskHealth, pipeline, wakeUps);
   }
 
   Optional<Halt> halt() {

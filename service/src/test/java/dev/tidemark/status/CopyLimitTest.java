@@ -37,7 +37,7 @@ class CopyLimitTest {
     Status status =
         status(
             TableState.COPYING,
-            Samples.report(cap, new Effort(cpu, reading), megabytes * 1_000_000, capacity));
+            Samples.report(cap, new Effort(cpu, reading, 0), megabytes * 1_000_000, capacity));
 
     assertThat(new StatusText(9, 9).lines(status).get(2)).startsWith("bound by the " + words);
     assertThat(status.json()).contains("\"copy_limit\":{\"part\":\"" + words.split(":", 2)[0]);
@@ -67,7 +67,7 @@ class CopyLimitTest {
               : List.of();
       shards.add(Samples.shard(shard, 100, Long.parseLong(lag), lanes));
     }
-    NodeReport node = Samples.report("none", new Effort(300, 1000), 100_000_000, 9);
+    NodeReport node = Samples.report("none", new Effort(300, 1000, 0), 100_000_000, 9);
     Status status =
         new StatusBuilder(shards, Samples.cluster(1L << 33, node), Samples.NOW_MILLIS)
             .build("orders", List.of(table), Optional.empty());
@@ -82,14 +82,14 @@ class CopyLimitTest {
         Map.of(
             "primary", new ReadRate(8_000_000, true),
             "standby", new ReadRate(standbyMegabytes * 1_000_000, false));
-    NodeReport node = Samples.report(false, rates, new Effort(300, 1000), 9);
+    NodeReport node = Samples.report(false, rates, new Effort(300, 1000, 0), 9);
 
     assertThat(status(TableState.COPYING, node).copyLimit().part()).isEqualTo(part);
   }
 
   @Test
   void saysNothingWithoutACopyOrBeforeAnyRead() {
-    NodeReport full = Samples.report("none", new Effort(990, 0), 0, 9);
+    NodeReport full = Samples.report("none", new Effort(990, 0, 0), 0, 9);
     NodeReport idle = Samples.report("none", Effort.NONE, 0, 9);
 
     assertThat(status(TableState.LIVE, full).copyLimit()).isNull();

@@ -1,21 +1,19 @@
 package dev.tidemark.kafka.topics;
 
+import dev.tidemark.cluster.SlowMachines;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps very large tables off the few brokers that are far slower than the rest. A table's
- * partitions get equal shares, so it is copied at the pace of the slowest broker that holds one.
- * Safe to share between threads.
+ * Keeps very large tables off the brokers that are {@link SlowMachines}. The others need that much
+ * more disk for good. Safe to share between threads.
  */
 final class QuickBrokers {
   private static final Logger LOG = LoggerFactory.getLogger(QuickBrokers.class);
@@ -23,13 +21,8 @@ final class QuickBrokers {
   /** Less is copied too soon to be worth timing the brokers. */
   private static final long LEAST_BYTES = 8_000_000_000L;
 
-  /** At most one in so many is left out, as the others need that much more disk for good. */
-  private static final int BROKERS_PER_SLOW_ONE = 6;
-
-  private static final double SLOW_FACTOR = 1.5;
-
   /** A broker in another zone is not slow for that alone. */
-  private static final Duration LEAST_DELAY = Duration.ofMillis(2);
+  private static final SlowMachines SLOW = new SlowMachines(1.5, Duration.ofMillis(2));
 
   /** A pipeline's topics are made in batches, and the first ones' load would blur later times. */
   private static final Duration KEPT = Duration.ofMinutes(5);
@@ -46,7 +39,7 @@ final class QuickBrokers {
   /** Those that should hold tables of so many bytes, in the given order. Every rack keeps one. */
   List<Node> among(List<Node> brokers, long bytes) {
     List<Node> quick = new ArrayList<>(brokers);
-    if (bytes >= LEAST_BYTES && brokers.size() >= BROKERS_PER_SLOW_ONE) {
+    if (bytes >= LEAST_BYTES && brokers.size() >= SlowMachines.ONE_IN) {
       for (Node broker : slowAmong(brokers)) {
         if (ReplicaPlacement.inRackOf(broker, quick) > 1) {
           quick.remove(broker);
@@ -58,7 +51,7 @@ final class QuickBrokers {
 
   private synchronized Set<Node> slowAmong(List<Node> brokers) {
     if (System.nanoTime() - dueNanos >= 0) {
-      slow = slowOf(timer.apply(brokers));
+      slow = SLOW.among(timer.apply(brokers));
       dueNanos = System.nanoTime() + KEPT.toNanos();
       if (!slow.isEmpty()) {
         LOG.info(
@@ -67,18 +60,5 @@ final class QuickBrokers {
       }
     }
     return slow;
-  }
-
-  private static Set<Node> slowOf(Map<Node, Duration> times) {
-    var slowestFirst = new ArrayList<>(times.entrySet());
-    slowestFirst.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
-    Duration usual = slowestFirst.get(times.size() / 2).getValue();
-    long slowNanos =
-        Math.max((long) (SLOW_FACTOR * usual.toNanos()), usual.plus(LEAST_DELAY).toNanos());
-    return slowestFirst.stream()
-        .limit(times.size() / BROKERS_PER_SLOW_ONE)
-        .filter(timed -> timed.getValue().toNanos() > slowNanos)
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
   }
 }
