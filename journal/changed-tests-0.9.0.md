@@ -31,6 +31,15 @@ There two tables that had not started swapped names while a column was in doubt,
 | `EventsWriterTest.eventsGoOnWithNoGapOrJumpWhenTheTablesOwnTopicIsLost` | As strict. It still lists every record. The jump that it now expects is in the manual, and its gap is empty. |
 | `CopyingTest.aParkedTableKeepsItsRunsWhileAnotherIsScanned` | Renamed, with the same assertions. A parked table now gives its runs up, which a new test asserts. |
 
+## Two later changes
+
+These were only read, and not tightened for lack of time.
+
+| change | verdict |
+|---|---|
+| `FamilyOracle` accepts the gap that stands for a partition's truncate | As strict about lost changes: an undisturbed table's gaps excuse none, so each change must still be an event. Slightly looser about needless gaps. It takes the record's word that there was a truncate, and does not look that up in the source. |
+| `SimulatedSource.pages` takes no time once the faults are over | As strict about what is emitted. **Less strict about healing,** as it changes the test's timing: a relay that made too many look-ups would now heal all the same. The reason, batches of one row, holds for only half of the seeds, and the change is for all. It should be confined to those, and no test here shows that a real relay keeps up. |
+
 ## A marked test that showed something else
 
 `MirrorIT.aParentByInheritanceHasItsChildrensRows` was marked as a known issue, and did fail. But its tables lacked `REPLICA IDENTITY FULL`, so it never reached the query that it was about. `@KnownIssue` accepts any failed assertion.
