@@ -176,10 +176,17 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
 
     @Override
     public List<Pages> pages(List<Long> addresses) {
-      return connection.call(() -> {
-        database.noteLookUp();
-        return addresses.stream().map(database.pages::at).toList();
-      });
+      if (database.world.stormy) {
+        return connection.call(() -> lookUp(addresses));
+      }
+      // With batches of one row, a round trip for each makes the relay slower than the application.
+      connection.check();
+      return lookUp(addresses);
+    }
+
+    private List<Pages> lookUp(List<Long> addresses) {
+      database.noteLookUp();
+      return addresses.stream().map(database.pages::at).toList();
     }
 
     @Override
