@@ -94,6 +94,10 @@ On PostgreSQL, we then held up pgbench for 60 ms about once a second.
 When the copy had no part in that, there was no cut, but the copy stood still for half of the time: the stalls raised the *mean*, and brought one control period after another. That fault [was as old as the brake](bugs/own-stalls-throttle-the-copy.md).
 So stalls of up to half a second are now left out of the mean. With a tenth or a quarter of a second, stalls of 400 ms still brought a needless cut in one seed of 40.
 
+The final code ran once each way on PostgreSQL, for three minutes under `max_read_mb_s = 14`, on a machine that was overloaded sevenfold. **Those runs are weak evidence.**
+Where the stalls followed the copy, the first comparison missed that, and the second halved the cap after 50 s. The cap had been far above the rate, so the stalls went on.
+Where they did not, no comparison cut the rate. But the mean brought a cut to 6 MiB/s in the first half minute, when the node shared starved cores with the server.
+
 These are medians in `BrakeTest`, whose source can be read at 600 MB/s. The first two rows predate that filter, and all predate the wait of a minute.
 
 | | before | after |
