@@ -20,7 +20,7 @@ class BrokerLossInCopyIT {
   void chunksThatADeadBrokerHeldAreMergedAndNoTableIsCopiedAgain() {
     Table table = new Table("big", RowShape.ORDER, Layout.KEYED, 800_000, 1);
     try (Rig rig =
-        Rig.on(Kind.POSTGRES).brokers(3).nodes(2).tables(table).set("copy.chunk_mb", 1).build()) {
+        Rig.on(Kind.POSTGRES).brokers(5).nodes(2).tables(table).set("copy.chunk_mb", 1).build()) {
       Broker broker = rig.brokers().getLast();
       AtomicInteger copied = new AtomicInteger();
       new MarkTrap() {

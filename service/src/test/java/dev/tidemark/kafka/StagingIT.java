@@ -42,7 +42,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Chunks on their way through three brokers. The merger is on another node than the reader. */
+/** Chunks on their way through four brokers. The merger is on another node than the reader. */
 class StagingIT {
   /** A frozen broker stays in sync and keeps what it leads, so it is as slow as one can be. */
   private static final Map<String, String> PATIENT =
@@ -61,7 +61,7 @@ class StagingIT {
 
   @BeforeAll
   static void startBrokers(@TempDir Path directory) {
-    brokers = Brokers.startCluster(directory, 3, PATIENT);
+    brokers = Brokers.startCluster(directory, 4, PATIENT);
   }
 
   @AfterAll

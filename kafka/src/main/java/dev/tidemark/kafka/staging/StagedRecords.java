@@ -170,7 +170,7 @@ final class StagedRecords {
   private void createTopicsOf(Set<TopicPartition> partitions) {
     topics.createFixed();
     if (partitions.stream().anyMatch(this::isFurther)) {
-      var _ = choices.createTopic();
+      choices.createTopic();
     }
   }
 

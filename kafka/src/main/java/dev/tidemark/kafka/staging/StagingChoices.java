@@ -69,15 +69,18 @@ final class StagingChoices {
     byShard = Map.of();
   }
 
-  /** Makes or mends {@code _chunks}. Returns false if there are too few brokers for a choice. */
-  boolean createTopic() {
-    return topics.createBesideStaging(
-        topics.names().chunks(), PARTITIONS_PER_SHARD, KafkaRuns.SETTINGS);
+  /** Makes or mends {@code _chunks}. */
+  void createTopic() {
+    topics.createBesideStaging(topics.names().chunks(), PARTITIONS_PER_SHARD, KafkaRuns.SETTINGS);
   }
 
   private void look() {
     try {
-      byShard = !byShard.isEmpty() || createTopic() ? describe() : Map.of();
+      boolean hasChoice = topics.hasBrokersToChooseFrom();
+      if (hasChoice && byShard.isEmpty()) {
+        createTopic();
+      }
+      byShard = hasChoice ? describe() : Map.of();
     } catch (PipelineException e) {
       LOG.debug("Each shard's chunks are staged in its own partition for now", e);
       forget();

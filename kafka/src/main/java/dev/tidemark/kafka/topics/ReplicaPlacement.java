@@ -16,12 +16,20 @@ import org.apache.kafka.common.Node;
  * by count and not by size, and gives all of a leader's partitions the same few followers.
  *
  * <p>As in Kafka's own choice, a partition's replicas are in as many racks as there are.
- *
- * <p>It leaves no room for staged chunks, as those go to whichever brokers are quickest.
  */
 final class ReplicaPlacement {
   /** Smaller tables are many and alike, so chance spreads them well enough. */
   static final long LEAST_BYTES = 2 << 20;
+
+  /** A staged chunk's size against that of its records in the output. */
+  private static final double STAGED_SHARE = 0.55;
+
+  /**
+   * A partition of staged chunks, through which so many bytes of the tables will pass.
+   *
+   * @param replicas the brokers' ids, the leader's first
+   */
+  record Staging(List<Integer> replicas, long bytes) {}
 
   private record Pair(Node leader, Node follower) {}
 
@@ -35,11 +43,12 @@ final class ReplicaPlacement {
   }
 
   /**
-   * Those of the topics that are worth it, the largest first on the least loaded brokers. It knows
-   * nothing of what brokers hold already, and among equals it prefers the first, so give them in a
-   * random order.
+   * Those of the topics that are worth it, the largest first on the least loaded brokers. Of what
+   * brokers hold already it knows only the staging, and among equals it prefers the first, so give
+   * them in a random order.
    */
-  static List<NewTopic> choose(List<NewTopic> topics, Map<String, Long> bytes, List<Node> brokers) {
+  static List<NewTopic> choose(
+      List<NewTopic> topics, Map<String, Long> bytes, List<Node> brokers, List<Staging> staging) {
     List<NewTopic> large =
         topics.stream()
             .filter(topic -> bytes.getOrDefault(topic.name(), 0L) >= LEAST_BYTES)
@@ -55,6 +64,7 @@ final class ReplicaPlacement {
         large.stream().mapToDouble(topic -> bytes.getOrDefault(topic.name(), 0L)).sum()
             / brokers.size();
     ReplicaPlacement placement = new ReplicaPlacement(brokers);
+    staging.forEach(placement::count);
     List<NewTopic> chosen = new ArrayList<>();
     for (NewTopic topic : large) {
       double cost = cost(share(topic, bytes), evenBytes);
@@ -65,6 +75,15 @@ final class ReplicaPlacement {
       chosen.add(new NewTopic(topic.name(), replicas).configs(topic.configs()));
     }
     return chosen;
+  }
+
+  private void count(Staging partition) {
+    double cost = STAGED_SHARE * partition.bytes();
+    for (Node broker : brokers) {
+      int place = partition.replicas().indexOf(broker.id());
+      held.merge(broker, place >= 0 ? cost : 0, Double::sum);
+      led.merge(broker, place == 0 ? cost : 0, Double::sum);
+    }
   }
 
   /** The leader comes first. */

@@ -8,6 +8,7 @@ import dev.tidemark.kafka.protocol.connection.AnswerTimes;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.connection.TopicMetadata;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -85,7 +86,9 @@ public final class TableTopicSet {
     Collections.shuffle(brokers);
     long totalBytes = topicBytes.values().stream().mapToLong(Long::longValue).sum();
     List<Node> quick = quickBrokers.among(brokers, totalBytes);
-    List<NewTopic> tuned = new ArrayList<>(ReplicaPlacement.choose(wanted, topicBytes, quick));
+    List<NewTopic> tuned =
+        new ArrayList<>(
+            ReplicaPlacement.choose(wanted, topicBytes, quick, staging(placements, bytes)));
     Set<String> placed = Set.copyOf(TopicMaker.names(tuned));
     tuned.addAll(
         firstIndexes.shrink(wanted.stream().filter(one -> !placed.contains(one.name())).toList()));
@@ -387,5 +390,29 @@ public final class TableTopicSet {
     return "the topic "
         + topic
         + " has records that this pipeline did not write, or belongs to another pipeline";
+  }
+
+  /**
+   * Where the large ones among these tables will be staged. Empty if readers have a choice, as
+   * their chunks then go to whichever brokers are quickest.
+   */
+  private List<ReplicaPlacement.Staging> staging(
+      List<Placement> placements, Map<TableName, Long> bytes) {
+    Map<Integer, Long> byShard = new TreeMap<>();
+    for (Placement one : placements) {
+      long size = bytes.getOrDefault(one.table(), 0L);
+      if (size >= ReplicaPlacement.LEAST_BYTES) {
+        one.shards().forEach(shard -> byShard.merge(shard, size / one.lanes(), Long::sum));
+      }
+    }
+    if (byShard.isEmpty() || topics.hasBrokersToChooseFrom()) {
+      return List.of();
+    }
+    String topic = topics.names().partition(Topic.STAGING, 0).topic();
+    return brokerClients.use(client -> TopicMetadata.replicas(client, topic)).entrySet().stream()
+        .map(partition ->
+            new ReplicaPlacement.Staging(
+                partition.getValue(), byShard.getOrDefault(partition.getKey(), 0L)))
+        .toList();
   }
 }

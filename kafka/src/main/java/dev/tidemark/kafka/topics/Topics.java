@@ -188,14 +188,16 @@ public final class Topics {
     makers.put(names.blobs(), this::createBlobs);
   }
 
+  /** Whether more brokers run than a partition has replicas, so that a write can avoid one. */
+  public boolean hasBrokersToChooseFrom() {
+    return brokers().size() > TopicSettings.REPLICAS;
+  }
+
   /**
    * Makes a topic with so many partitions for each shard, on other brokers than the shard's staging
-   * if it can. Returns false, and makes nothing, if there are too few brokers to choose from.
+   * if it can.
    */
-  public boolean createBesideStaging(String name, int perShard, Map<String, String> settings) {
-    if (replicas() < TopicSettings.REPLICAS) {
-      return false;
-    }
+  public void createBesideStaging(String name, int perShard, Map<String, String> settings) {
     List<Node> brokers = List.copyOf(brokers());
     String staging = names.of(Topic.STAGING);
     var own = clients.brokerClients().use(client -> TopicMetadata.replicas(client, staging));
@@ -208,7 +210,6 @@ public final class Topics {
       var _ = maker().create(List.of(new NewTopic(name, replicas).configs(configs)));
     }
     create(name, shards() * perShard, settings);
-    return true;
   }
 
   /** Mends the topics that hold no table, if one was made anew or more brokers have come. */

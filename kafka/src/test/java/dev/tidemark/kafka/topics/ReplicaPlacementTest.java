@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,27 @@ class ReplicaPlacementTest {
     }
   }
 
+  /** Kafka deals 65 partitions out to 48 brokers so that some get twice as many as others. */
+  @Test
+  void brokersThatCarryMoreStagedChunksGetFewerOfTheTablesPartitions() {
+    for (int table = 0; table < 5; table++) {
+      add(26_000_000_000L, 26);
+    }
+    List<ReplicaPlacement.Staging> staging = new ArrayList<>();
+    double[] gigabytes = new double[48];
+    for (int shard = 0; shard < 65; shard++) {
+      List<Integer> ids = List.of(shard % 48, (shard + 1) % 48, (shard + 2) % 48);
+      staging.add(new ReplicaPlacement.Staging(ids, 2_000_000_000L));
+      ids.forEach(id -> gigabytes[id] += 2 * 0.55);
+    }
+    ReplicaPlacement.choose(topics, bytes, brokers(0, 48, 0), staging).stream()
+        .flatMap(topic -> topic.replicasAssignments().values().stream())
+        .forEach(ids -> ids.forEach(id -> gigabytes[id]++));
+
+    var loads = Arrays.stream(gigabytes).summaryStatistics();
+    assertThat(loads.getMax() / loads.getAverage()).isLessThan(1.1);
+  }
+
   @Test
   void replicasAreInDifferentRacksEvenIfTheRacksDifferInSize() {
     add(1L << 36, 30);
@@ -114,7 +136,7 @@ class ReplicaPlacementTest {
   }
 
   private List<NewTopic> choose(List<Node> brokers) {
-    return ReplicaPlacement.choose(topics, bytes, brokers);
+    return ReplicaPlacement.choose(topics, bytes, brokers, List.of());
   }
 
   private void add(long size, int partitions) {
