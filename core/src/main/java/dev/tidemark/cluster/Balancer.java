@@ -33,6 +33,10 @@ final class Balancer {
   private static final int LOAD_MARGIN = 400;
   private static final long LOAD_MOVE_INTERVAL_MILLIS = 30_000;
   private static final SlowMachines SLOW = new SlowMachines(3, Duration.ofMillis(1));
+
+  /** A slow node that has no work often looks quick for a moment. */
+  private static final long SLOW_FOR_MILLIS = 60_000;
+
   private static final String NOBODY = "";
 
   private final String coordinator;
@@ -42,6 +46,10 @@ final class Balancer {
   private final Map<String, Integer> loads = new HashMap<>();
   private final Map<String, String> machines = new HashMap<>();
   private final Map<String, Integer> machineLoads = new HashMap<>();
+
+  /** When each node was last found slow. */
+  private final Map<String, Long> slowMillis = new HashMap<>();
+
   private String relay = NOBODY;
   private int relayLoad;
   private long nextLoadMoveMillis;
@@ -91,7 +99,7 @@ final class Balancer {
     if (nodes.isEmpty()) {
       return;
     }
-    List<LiveNode> takers = takers(nodes);
+    List<LiveNode> takers = takers(nodes, nowMillis);
     Map<String, LiveNode> keepers = new HashMap<>();
     nodes.forEach(node -> keepers.put(node.id(), node));
     placeRelay(keepers.get(relay), takers, sourceIsUp);
@@ -115,11 +123,11 @@ final class Balancer {
    * Places the roles anew, in a cluster where none has begun. A cold node then holds nothing up, so
    * it gets a full share.
    */
-  void startOver(List<LiveNode> nodes, boolean sourceIsUp) {
+  void startOver(List<LiveNode> nodes, boolean sourceIsUp, long nowMillis) {
     if (nodes.isEmpty()) {
       return;
     }
-    List<LiveNode> takers = takers(nodes);
+    List<LiveNode> takers = takers(nodes, nowMillis);
     Collections.fill(mergers, NOBODY);
     locate(nodes);
     addUp();
@@ -137,11 +145,12 @@ final class Balancer {
   }
 
   /** A slow node gets no role. It keeps those that it has, as a move would cost them seconds. */
-  private static List<LiveNode> takers(List<LiveNode> nodes) {
+  private List<LiveNode> takers(List<LiveNode> nodes, long nowMillis) {
     List<LiveNode> available = preferring(nodes, LiveNode::available);
-    Set<String> slow =
-        SLOW.among(available.stream().collect(Collectors.toMap(LiveNode::id, LiveNode::lateness)));
-    return preferring(available, node -> !slow.contains(node.id()));
+    SLOW.among(available.stream().collect(Collectors.toMap(LiveNode::id, LiveNode::lateness)))
+        .forEach(node -> slowMillis.put(node, nowMillis));
+    slowMillis.values().removeIf(millis -> nowMillis - millis > SLOW_FOR_MILLIS);
+    return preferring(available, node -> !slowMillis.containsKey(node.id()));
   }
 
   private void measure(List<LiveNode> nodes) {

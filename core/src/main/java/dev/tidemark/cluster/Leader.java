@@ -199,7 +199,7 @@ final class Leader {
     coordinatorState.setReadBytesPerSecond(ReadShares.byServer(nodes));
     List<LiveNode> workers = workers(nodes);
     if (gathering) {
-      balancer.startOver(workers, sourceIsUp);
+      balancer.startOver(workers, sourceIsUp, nowMillis);
       gathering =
           livenessTracker.lastArrivalMillis() > nowMillis - ARRIVAL_GAP_MILLIS
               && nowMillis < gatheringEndsMillis;

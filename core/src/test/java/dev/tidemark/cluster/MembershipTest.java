@@ -92,14 +92,16 @@ class MembershipTest {
   }
 
   @RepeatedTest(10)
-  void aNodeWhoseThreadsWakeLateGetsNoShardUntilThatEnds(RepetitionInfo repetition) {
+  void aNodeWhoseThreadsWakeLateGetsNoShardUntilAMinuteAfterThat(RepetitionInfo repetition) {
     SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 6, QUOTAS);
     Peer slow = cluster.peers.getLast();
     slow.lateMicros = 3000;
     cluster.run(100_000);
     assertThat(cluster.assignment().rolesOf(slow.id)).doesNotContain("merger", "relay");
     slow.lateMicros = 200;
-    cluster.run(5000);
+    cluster.run(30_000);
+    assertThat(cluster.assignment().shardsOf(slow.id)).isEmpty();
+    cluster.run(35_000);
     assertThat(cluster.assignment().shardsOf(slow.id)).hasSizeGreaterThanOrEqualTo(2);
   }
 
