@@ -1,5 +1,7 @@
 # Where the time goes in the main job
 
+This is the work for 0.8.0. [lag-during-the-copy.md](lag-during-the-copy.md#where-the-time-goes-at-full-size) has the table for 0.9.0.
+
 ## The questions
 
 One machine cannot show what replication over a network allows, so these need many.
