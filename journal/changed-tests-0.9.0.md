@@ -33,12 +33,12 @@ There two tables that had not started swapped names while a column was in doubt,
 
 ## Two later changes
 
-These were only read, and not tightened for lack of time.
+These were only read.
 
 | change | verdict |
 |---|---|
 | `FamilyOracle` accepts the gap that stands for a partition's truncate | As strict about lost changes: an undisturbed table's gaps excuse none, so each change must still be an event. Slightly looser about needless gaps. It takes the record's word that there was a truncate, and does not look that up in the source. |
-| `SimulatedSource.pages` takes no time once the faults are over | As strict about what is emitted. **Less strict about healing,** as it changes the test's timing: a relay that made too many look-ups would now heal all the same. The reason, batches of one row, holds for only half of the seeds, and the change is for all. It should be confined to those, and no test here shows that a real relay keeps up. |
+| `SimulatedSource.pages` takes no time once the faults are over | As strict about what is emitted. **Less strict about healing,** as it changes the test's timing: a relay that made too many look-ups would now heal all the same. The reason, batches of one row, holds for only half of the seeds, and the change is for all. It has since been confined to those. No test here shows that a real relay keeps up. |
 
 ## A marked test that showed something else
 

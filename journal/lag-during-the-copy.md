@@ -110,4 +110,4 @@ The writers kept their rate. Their p99 was under 100 ms for the first 90 s, and 
   What is on its way when a machine slows must still pass it. Only a smaller allowance bounds that, and the rate would fall with it.
 - **A shard that moves in a busy copy costs 4 to 7 s.** So a node that slows later keeps its shards.
 - **The machines are now two thirds busy,** and a quarter of the brokers' time is the network's. At this cost for each row, all their cores would give about 2,300 MB/s. The start and the tail took the whole from 1,530 to 1,340.
-- **A table's own pace is about 330 MB/s,** as 48 chunks are on their way for 2.3 s. That is why the tail is slow, and it is under the 420 MB/s that 6 TB in four hours needs, unless that table has more of the shards.
+- **A table's own pace is about 310 MB/s,** as 48 chunks are on their way for 2.5 s. That is why the tail is slow, and it is under the 420 MB/s that 6 TB in four hours needs, unless that table has more of the shards.

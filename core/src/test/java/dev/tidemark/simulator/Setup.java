@@ -19,6 +19,8 @@ record Setup(
     int splitBytes,
     boolean canTruncate,
     boolean ignoresDrops) {
+  /** A batch of this size holds one row. */
+  static final int TINY_BATCH_BYTES = 40;
 
   private static final int LARGE_ROWS = 100;
 
@@ -80,7 +82,7 @@ record Setup(
         large ? LARGE_ROWS : world.pick(List.of(6, 20, 60)),
         manyTiny ? 3000 : large ? 60 : world.pick(List.of(60L, 200L, 1000L)),
         world.pick(List.of(600L, 1L << 20, 1L << 20, 1L << 20)),
-        world.pick(List.of(40, 1 << 20)),
+        world.pick(List.of(TINY_BATCH_BYTES, 1 << 20)),
         !debezium,
         ignoresDrops);
   }
@@ -135,7 +137,7 @@ record Setup(
         16,
         world.pick(List.of(60L, 1000L)),
         1 << 20,
-        world.pick(List.of(40, 1 << 20)),
+        world.pick(List.of(TINY_BATCH_BYTES, 1 << 20)),
         !debezium,
         ignoresDrops);
   }

@@ -248,6 +248,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
   private Run relay() {
     Shards known = shards();
     JournalWriter journal = new SimulatedJournalWriter(broker, host);
+    world.hasTinyBatches = setup.splitBytes() <= Setup.TINY_BATCH_BYTES;
     Relay relay =
         new Relay(
             source,

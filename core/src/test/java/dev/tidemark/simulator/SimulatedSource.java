@@ -176,7 +176,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
 
     @Override
     public List<Pages> pages(List<Long> addresses) {
-      if (database.world.stormy) {
+      if (database.world.stormy || !database.world.hasTinyBatches) {
         return connection.call(() -> lookUp(addresses));
       }
       // With batches of one row, a round trip for each makes the relay slower than the application.

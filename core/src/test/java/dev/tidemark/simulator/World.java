@@ -66,6 +66,9 @@ final class World {
   /** While true, calls are sometimes slow or fail for no reason. */
   boolean stormy = true;
 
+  /** Whether the relay cuts transactions into batches of one row. */
+  boolean hasTinyBatches;
+
   /** By fiber, the connection of its latest snapshot. */
   final Map<Object, Connection> readers = new HashMap<>();
 
