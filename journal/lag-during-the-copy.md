@@ -8,6 +8,8 @@ On one machine all brokers share their cores and have no network between them, s
    That is the smallest cluster on which the fault has been seen.
 2. **What do more shards, more partitions, more readers and a lower aim each give there,** in rate and in the worst lag?
 3. **What does the result give for 400 GB on 80 machines,** is it exact, and what does it cost the writers against a run of theirs alone? That is run once.
+4. **What does 0.8.0 give on those same machines?** The hosts' load differs too much between days to compare with its own run.
+5. **At that size, what do 320 joining nodes, a node's death and a frozen broker cost in lag?** One machine cannot start so many beside the customer's load.
 
 ## Method
 
