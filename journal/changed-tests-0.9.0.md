@@ -43,3 +43,34 @@ These were only read.
 ## A marked test that showed something else
 
 `MirrorIT.aParentByInheritanceHasItsChildrensRows` was marked as a known issue, and did fail. But its tables lacked `REPLICA IDENTITY FULL`, so it never reached the query that it was about. `@KnownIssue` accepts any failed assertion.
+
+## A third reading
+
+A developer (a model) who had written none of these read the tests that changed between 635d9220 and f992c06e. Nothing was run, and no fault was planted. "Documented" means that the changelog has the new behaviour.
+
+| test | verdict |
+|---|---|
+| `BrokerMonitorIT` | **Weaker about time.** The old test allowed 20 s from the freeze, and the new ones allow 90 s. They are stricter about the cause, as requests may take an hour, and they cover four kinds of client. To mend it, require an end within 20 s of the freeze. |
+| `StagingIT`, for `ChunkCopiesIT` | Staging without replicas is gone, as documented, and the reading of such chunks keeps its cases. **Weaker in two places.** Nothing now asserts that a fetch throws while a chunk's brokers are down, though an empty answer would fail its table. To mend it, stop the broker of an earlier release's last copy, expect the exception, restart it and expect the rows. Do likewise with all replicas of a new chunk. And the test of each shard's partition also passes if no chunk goes to `_chunks`. It should require that one did. |
+| `BrokerLossInCopyIT` | The same kills and assertions. **Slightly weaker.** The dead broker had a copy of about two chunks in three, and now leads about one in five, by chance. To mend it, kill the leader of the chunk that springs the trap. |
+| `TornCommitIT`, the unanswered commit | As strict. The owner no longer ends, so the test shows the harm that its end prevented: a late copy of the request, amid the next transaction, commits nothing. **Two cases have no test:** an unanswered commit under the spare id, which must still end its owner, and a late copy after the return to the main id. |
+| `MetadataCacheTest`, `BrokerViewsTest` | As strict. The three deleted tests were of code that is gone. The list for new clients has a fuller test. One rule turned round on purpose: a lost broker is back only once every list has it. |
+| `LostChunkTest` | Only a marked test is deleted. Its trigger, a chunk with no replicas, is gone, as documented. It was not fixed: a lost chunk still fails its table, which the next test asserts. |
+| `ConfigTest`, `SizingTest` | As strict. The changes are documented, and the limit on connections is still tested on both sides of its first step. |
+| `BrakeTest`, short stalls | Stricter. The same assertion is no longer marked, and has every seed. Slow writers remain an open bug, which now has no marked test. |
+| `BrakeTest`, 96 MiB/s | The assertions stand, but the test now supplies that figure, and `TableReconcilerTest` checks the real one. That is documented. **It covers less:** huge tables may now reach full speed while tables start, and harm is looked for only under the former cap. To mend it, run `harmThatTheCopyDoesWhileTablesStartIsFound` with no cap too, and with harm that begins above 96 MiB/s. |
+| `MigrationsIT` | Stricter. No key may be lost, and the sink no longer adds the default or does the rename itself. The former cases remain under `evolve_silently`. |
+| `AlterationTest` | As strict. A retyped column keeps its values, as documented, and whole rows are still compared. |
+| `EvolveIT` | As strict. Counts are still exact, and the truncate at a change of `kind` is documented. The `debezium` case moved to `evolve_silently`, and a new one counts the default's updates. |
+| `CompactionIT` | The same assertions, under `evolve_silently`. **The default has lost this case:** a default and a rename in a compacted table, which now bring a repair. To mend it, run it under both settings. |
+| `EventsForKeyedSinksTest`, `MirrorIT` | Stricter. Four marked tests now must pass, and `MirrorIT` reaches its query. |
+| `EventsTest` | Stricter. It forces the order of fetches that had failed, with the same assertion. |
+| `SilentBrokerIT`, `CutOffBrokerIT`, `MovedLeaderIT` | As strict. They wait for the same loss of a broker by another means, or gain cases. |
+| `SilentSenderIT` | The same 40 s, but the source now logs a message after the connection dies, so an idle source is no longer tried. To mend it, log that only in the new case. That case allows 40 s for what is documented as about 3. |
+| The simulator's draw of `evolve` is now `evolve_silently` | No seed's set-up shifts, and the empty draw still gives `evolve`. A `debezium` table may now be repaired for a default or a rename, as documented, and `Alterations` has a new check. **Slightly less coverage:** after a lost catalog the empty draw means `copy`, so no seed has `evolve` in `debezium` from then on. To mend it, add `evolve` as a fourth draw. |
+| The simulator's staging | Stricter. Chunks go to two partitions, which are both trimmed, lost and restored, and hashes are still compared. |
+| The simulator's read-back | As strict about rows: judges see them as consumers do. A repair gets the marks on former values from the merger's own rows and not from a decoder, and every column is a `bigint`. So only `FormerTypesTest` and the tests on real processes cover new types. |
+| `FamilyOracle` counts `detached` events | As strict. `checkRoots` fails if an attached partition's event is marked so. |
+| The checker accepts `detached`, and former types | **Slightly looser.** It accepts that origin in any topic, and takes a record's word for a value's former type. To mend it, allow the origin only in an events topic, and former types only in the `before` of a record with an origin. |
+
+`BrokerMonitorIT` has its 20 s again. The others that are called weaker have not been mended.

@@ -99,10 +99,12 @@ final class Balancer {
     if (nodes.isEmpty()) {
       return;
     }
-    List<LiveNode> takers = takers(nodes, nowMillis);
+    findSlow(nodes, nowMillis);
+    List<LiveNode> available = preferring(nodes, LiveNode::available);
+    List<LiveNode> takers = quick(available);
     Map<String, LiveNode> keepers = new HashMap<>();
     nodes.forEach(node -> keepers.put(node.id(), node));
-    placeRelay(keepers.get(relay), takers, sourceIsUp);
+    placeRelay(keepers.get(relay), available, sourceIsUp);
     placeOrphans(keepers.keySet(), takers);
 
     served.retainAll(keepers.keySet());
@@ -127,7 +129,9 @@ final class Balancer {
     if (nodes.isEmpty()) {
       return;
     }
-    List<LiveNode> takers = takers(nodes, nowMillis);
+    findSlow(nodes, nowMillis);
+    List<LiveNode> available = preferring(nodes, LiveNode::available);
+    List<LiveNode> takers = quick(available);
     Collections.fill(mergers, NOBODY);
     locate(nodes);
     addUp();
@@ -136,7 +140,7 @@ final class Balancer {
             .filter(node -> node.id().equals(relay) && !relay.equals(coordinator))
             .findAny()
             .orElse(null);
-    placeRelay(relayHolder, takers, sourceIsUp);
+    placeRelay(relayHolder, available, sourceIsUp);
     served.clear();
     takers.forEach(node -> served.add(node.id()));
     for (int shard = 0; shard < mergers.size(); shard++) {
@@ -144,13 +148,21 @@ final class Balancer {
     }
   }
 
-  /** A slow node gets no role. It keeps those that it has, as a move would cost them seconds. */
-  private List<LiveNode> takers(List<LiveNode> nodes, long nowMillis) {
-    List<LiveNode> available = preferring(nodes, LiveNode::available);
-    SLOW.among(available.stream().collect(Collectors.toMap(LiveNode::id, LiveNode::lateness)))
-        .forEach(node -> slowMillis.put(node, nowMillis));
+  private void findSlow(List<LiveNode> nodes, long nowMillis) {
+    Map<String, Duration> lateness =
+        nodes.stream().collect(Collectors.toMap(LiveNode::id, LiveNode::lateness));
+    SLOW.among(lateness).forEach(node -> slowMillis.put(node, nowMillis));
+    slowMillis.keySet().retainAll(lateness.keySet());
     slowMillis.values().removeIf(millis -> nowMillis - millis > SLOW_FOR_MILLIS);
-    return preferring(available, node -> !slowMillis.containsKey(node.id()));
+    while (slowMillis.size() > nodes.size() / SlowMachines.ONE_IN) {
+      slowMillis.remove(
+          Collections.min(slowMillis.entrySet(), Map.Entry.comparingByValue()).getKey());
+    }
+  }
+
+  /** A slow node gets no role. It keeps those that it has, as a move would cost them seconds. */
+  private List<LiveNode> quick(List<LiveNode> nodes) {
+    return preferring(nodes, node -> !slowMillis.containsKey(node.id()));
   }
 
   private void measure(List<LiveNode> nodes) {
@@ -192,8 +204,8 @@ final class Balancer {
     return SHARD_WEIGHT + shardLoads[shard];
   }
 
-  private void placeRelay(@Nullable LiveNode holder, List<LiveNode> takers, boolean sourceIsUp) {
-    List<LiveNode> fit = preferring(takers, node -> node.reach() != Reach.LOST);
+  private void placeRelay(@Nullable LiveNode holder, List<LiveNode> nodes, boolean sourceIsUp) {
+    List<LiveNode> fit = quick(preferring(nodes, node -> node.reach() != Reach.LOST));
     boolean cutOff =
         holder != null
             && holder.reach() == Reach.LOST

@@ -105,6 +105,19 @@ class MembershipTest {
     assertThat(cluster.assignment().shardsOf(slow.id)).hasSizeGreaterThanOrEqualTo(2);
   }
 
+  @RepeatedTest(10)
+  void nodesThatWereSlowInTurnStillShareADeadNodesShards(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 6);
+    for (Peer peer : cluster.peers.subList(0, 4)) {
+      peer.lateMicros = 3000;
+      cluster.run(2000);
+      peer.lateMicros = 200;
+    }
+    cluster.peers.getLast().running = false;
+    cluster.run(6000);
+    assertThat(cluster.peers).allMatch(peer -> cluster.assignment().shardsOf(peer.id).size() <= 4);
+  }
+
   private static Collection<Long> byMachine(SimulatedCluster cluster, Collection<String> nodes) {
     return nodes.stream()
         .collect(Collectors.groupingBy(node -> cluster.peer(node).machine, Collectors.counting()))

@@ -20,11 +20,15 @@ import java.util.stream.Stream;
  * the journal, once for each shard that is asked about.
  */
 final class JournaledStarts {
+  /** All tables wait during a search, so one that only saves work gives up after so many. */
+  private static final int BATCHES_OF_BRIEF_SEARCH = 256;
+
   private final IntFunction<Stream<Slice>> newestFirst;
   private final int epoch;
   private final long beganPos;
 
   private final Map<Integer, Stretch> found = new HashMap<>();
+  private final Map<Integer, Stretch> foundBriefly = new HashMap<>();
 
   JournaledStarts(IntFunction<Stream<Slice>> newestFirst, int epoch, long beganPos) {
     this.newestFirst = newestFirst;
@@ -47,24 +51,29 @@ final class JournaledStarts {
   }
 
   boolean follow(ShardProgress report, long relation) {
-    return !isWithinLog(report) && since(report).starts.getOrDefault(relation, 0L) > report.pos();
+    return !isWithinLog(report)
+        && found
+                .computeIfAbsent(report.shard(), _ -> search(report, Long.MAX_VALUE))
+                .starts
+                .getOrDefault(relation, 0L)
+            > report.pos();
   }
 
   /** Whether it is certain that no start or DDL of the relation lies unseen after the report. */
   boolean leavesUntouched(ShardProgress report, long relation) {
-    return isWithinLog(report)
-        || (since(report).unread.compareTo(Cursor.after(report.pos())) <= 0
-            && since(report).alterations.getOrDefault(relation, 0L) <= report.pos()
-            && !follow(report, relation));
+    if (isWithinLog(report)) {
+      return true;
+    }
+    Stretch since =
+        foundBriefly.computeIfAbsent(report.shard(), _ -> search(report, BATCHES_OF_BRIEF_SEARCH));
+    return since.unread.compareTo(Cursor.after(report.pos())) <= 0
+        && since.alterations.getOrDefault(relation, 0L) <= report.pos()
+        && since.starts.getOrDefault(relation, 0L) <= report.pos();
   }
 
-  private Stretch since(ShardProgress report) {
-    return found.computeIfAbsent(report.shard(), _ -> search(report));
-  }
-
-  private Stretch search(ShardProgress report) {
+  private Stretch search(ShardProgress report, long mostBatches) {
     Stretch stretch = new Stretch(Cursor.after(beganPos));
-    Iterator<Slice> batches = newestFirst.apply(report.shard()).iterator();
+    Iterator<Slice> batches = newestFirst.apply(report.shard()).limit(mostBatches).iterator();
     while (stretch.unread.compareTo(Cursor.after(report.pos())) > 0 && batches.hasNext()) {
       BatchParser.parseIfIntact(batches.next())
           .filter(batch -> batch.lineage().epoch() == epoch)

@@ -71,6 +71,7 @@ class DealsTest implements JournalWriter {
   private boolean isIncluded = true;
 
   @TempDir Path spills;
+  private int batchesRead;
 
   @BeforeEach
   void startTheTable() {
@@ -225,6 +226,19 @@ class DealsTest implements JournalWriter {
     assertThat(insert()).isLessThan(2 * ROWS);
   }
 
+  @Test
+  void aLongTransactionDoesNotHaveTheRelayReadTheWholeBacklogOfShardsThatAreBehind() {
+    report(0, 1, 2);
+    for (int behind = 0; behind < 2_000; behind++) {
+      commit(() -> {});
+    }
+    splitBytes = TINY_BATCH_BYTES;
+    beginRelay(BOOT);
+
+    assertThat(insert()).isEqualTo(3 * ROWS);
+    assertThat(batchesRead).isBetween(1, 1_000);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a start", "DDL", "a start that Kafka has lost"})
   void aLongTransactionGoesToEveryShardIfAnOldReportMayBeOutdatedBy(String what) {
@@ -369,6 +383,11 @@ class DealsTest implements JournalWriter {
     return journaled;
   }
 
+  private Slice counted(Slice batch) {
+    batchesRead++;
+    return batch;
+  }
+
   private void leaveOut() {
     isIncluded = false;
     report(0, 1, 2);
@@ -449,7 +468,8 @@ class DealsTest implements JournalWriter {
 
   @Override
   public Stream<Slice> newestFirst(int shard) {
-    return List.copyOf(journal.getOrDefault(shard, List.of())).reversed().stream();
+    return List.copyOf(journal.getOrDefault(shard, List.of())).reversed().stream()
+        .map(this::counted);
   }
 
   @Override

@@ -36,12 +36,14 @@ final class QuickBrokers {
     this.timer = timer;
   }
 
-  /** Those that should hold tables of so many bytes, in the given order. Every rack keeps one. */
+  /** Those that should hold tables of so many bytes, in the given order. */
   List<Node> among(List<Node> brokers, long bytes) {
     List<Node> quick = new ArrayList<>(brokers);
     if (bytes >= LEAST_BYTES && brokers.size() >= SlowMachines.ONE_IN) {
       for (Node broker : slowAmong(brokers)) {
-        if (ReplicaPlacement.inRackOf(broker, quick) > 1) {
+        // Each rack has a replica of every partition, so the share falls to this one's rack alone.
+        long inRack = ReplicaPlacement.inRackOf(broker, brokers);
+        if (inRack - ReplicaPlacement.inRackOf(broker, quick) < inRack / SlowMachines.ONE_IN) {
           quick.remove(broker);
         }
       }

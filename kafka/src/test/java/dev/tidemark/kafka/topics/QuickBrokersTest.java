@@ -31,8 +31,10 @@ class QuickBrokersTest {
   }
 
   @Test
-  void theOnlyBrokerOfARackStays() {
-    assertThat(among(LARGE, id -> id == 5 ? "b" : "a", 3, 3, 3, 3, 3, 40)).hasSize(6);
+  void noRackLosesMoreThanASixthOfItsBrokers() {
+    assertThat(among(LARGE, id -> "rack " + id / 2, 3, 3, 3, 3, 3, 40)).hasSize(6);
+    assertThat(among(LARGE, id -> "rack " + id / 6, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 40, 40))
+        .hasSize(11);
   }
 
   @Test

@@ -14,6 +14,7 @@ import static org.apache.kafka.common.protocol.ApiKeys.FIND_COORDINATOR;
 import static org.apache.kafka.common.protocol.ApiKeys.INCREMENTAL_ALTER_CONFIGS;
 import static org.apache.kafka.common.protocol.ApiKeys.INIT_PRODUCER_ID;
 import static org.apache.kafka.common.protocol.ApiKeys.LIST_OFFSETS;
+import static org.apache.kafka.common.protocol.ApiKeys.LIST_TRANSACTIONS;
 import static org.apache.kafka.common.protocol.ApiKeys.METADATA;
 import static org.apache.kafka.common.protocol.ApiKeys.PRODUCE;
 
@@ -56,12 +57,14 @@ public final class RequiredRequests {
           // The first with topics' ids, without which lost records would go unnoticed.
           new Need(METADATA, 10),
           new Need(FIND_COORDINATOR, 1),
-          new Need(INIT_PRODUCER_ID, 0),
+          // The first that raises a producer epoch only if nobody else has.
+          new Need(INIT_PRODUCER_ID, 3),
           // Later versions are for brokers alone.
           new Need(ADD_PARTITIONS_TO_TXN, 0, 3),
           new Need(END_TXN, 0, 4),
           new Need(DESCRIBE_PRODUCERS, 0),
           new Need(DESCRIBE_TRANSACTIONS, 0),
+          new Need(LIST_TRANSACTIONS, 0),
           new Need(DELETE_RECORDS, 0),
           new Need(CREATE_TOPICS, 0),
           new Need(CREATE_PARTITIONS, 0),

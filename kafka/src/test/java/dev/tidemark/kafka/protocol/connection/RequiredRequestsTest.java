@@ -34,6 +34,15 @@ class RequiredRequestsTest {
   }
 
   @Test
+  void whatFencingNeedsIsNamed() {
+    offered.apiKeys().find(ApiKeys.INIT_PRODUCER_ID.id).setMaxVersion((short) 2);
+    remove(ApiKeys.LIST_TRANSACTIONS);
+
+    assertThat(RequiredRequests.shortfall(offered).orElseThrow())
+        .contains("(InitProducerId in version 3, ListTransactions)");
+  }
+
+  @Test
   void aServerThatTellsNoTopicIdsIsRefused() {
     offered.apiKeys().find(ApiKeys.METADATA.id).setMaxVersion((short) 9);
 

@@ -65,6 +65,7 @@ class BrokerMonitorIT {
       latestOffset().get();
 
       Programs.signal(brokers.getLast().process().pid(), "STOP");
+      long frozenNanos = System.nanoTime();
       var produced = producer.send(record);
       var appended = CompletableFuture.runAsync(this::append);
       var listed = latestOffset();
@@ -76,6 +77,8 @@ class BrokerMonitorIT {
             && appended.isDone()
             && listed.isDone();
       });
+      assertThat(Duration.ofNanos(System.nanoTime() - frozenNanos))
+          .isLessThan(Duration.ofSeconds(20));
       assertThat(appended).isCompleted();
       assertThat(produced.get().offset()).isGreaterThanOrEqualTo(2);
       assertThat(listed.get().offset()).isGreaterThanOrEqualTo(1);
