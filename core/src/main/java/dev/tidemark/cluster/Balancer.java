@@ -110,14 +110,15 @@ final class Balancer {
     served.retainAll(keepers.keySet());
     List<LiveNode> ready =
         takers.stream().filter(node -> node.available() && !node.cold()).toList();
-    List<LiveNode> newTablePlacer = ready.stream().filter(node -> served.add(node.id())).toList();
-    boolean moved = !newTablePlacer.isEmpty();
+    List<LiveNode> newcomers = ready.stream().filter(node -> served.add(node.id())).toList();
+    boolean hasOneMachine = Set.copyOf(machines.values()).size() == 1;
+    boolean moved = !newcomers.isEmpty();
     while (moved) {
-      moved = moveOne(lightest(newTablePlacer), NEWCOMER_MARGIN);
+      moved = moveOne(lightest(newcomers), NEWCOMER_MARGIN, !hasOneMachine);
     }
     if (nowMillis >= nextLoadMoveMillis && !ready.isEmpty()) {
       nextLoadMoveMillis = nowMillis + LOAD_MOVE_INTERVAL_MILLIS;
-      moveOne(lightest(ready), LOAD_MARGIN);
+      moveOne(lightest(ready), LOAD_MARGIN, false);
     }
   }
 
@@ -236,8 +237,11 @@ final class Balancer {
   /**
    * Relieves the heaviest node that would still have been heavier than the taker becomes. If they
    * would be equal, their machines decide.
+   *
+   * @param forMachine whether only a move that relieves a machine counts. Further nodes on busy
+   *     machines bring no cores, and hundreds of them would have every shard move at once.
    */
-  private boolean moveOne(String taker, int margin) {
+  private boolean moveOne(String taker, int margin, boolean forMachine) {
     int best = -1;
     int bestFrom = 0;
     int bestPeak = 0;
@@ -246,7 +250,7 @@ final class Balancer {
       int to = load(taker) + weight(shard);
       int peak = Math.max(from - weight(shard), to);
       int machineGain = machineLoad(mergers.get(shard)) - machineLoad(taker) - weight(shard);
-      boolean helps = from - to >= margin || (from >= to && machineGain >= margin);
+      boolean helps = (!forMachine && from - to >= margin) || (from >= to && machineGain >= margin);
       if (helps && (from > bestFrom || (from == bestFrom && peak < bestPeak))) {
         best = shard;
         bestFrom = from;

@@ -118,6 +118,22 @@ class MembershipTest {
     assertThat(cluster.peers).allMatch(peer -> cluster.assignment().shardsOf(peer.id).size() <= 4);
   }
 
+  @RepeatedTest(10)
+  void nodesThatJoinOnEquallyBusyMachinesMoveNoShard(RepetitionInfo repetition) {
+    SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 0, QUOTAS);
+    for (int machine = 0; machine < 4; machine++) {
+      cluster.add("machine " + machine);
+    }
+    cluster.run(6000);
+    List<String> before = cluster.assignment().mergers();
+    for (int node = 0; node < 40; node++) {
+      cluster.add("machine " + node % 4);
+      cluster.run(200);
+    }
+    cluster.run(6000);
+    assertThat(cluster.assignment().mergers()).isEqualTo(before);
+  }
+
   private static Collection<Long> byMachine(SimulatedCluster cluster, Collection<String> nodes) {
     return nodes.stream()
         .collect(Collectors.groupingBy(node -> cluster.peer(node).machine, Collectors.counting()))
