@@ -124,7 +124,7 @@ final class RoleHealth {
   Optional<RuntimeException> lastingFailure(CoordinatorRoles held) {
     return held.duties().stream()
         .flatMap(duty -> workers.worker(duty.name()).map(Worker::trouble).stream())
-        .filter(trouble -> trouble.failures() >= LASTING_FAILURES)
+        .filter(trouble -> trouble.alike() >= LASTING_FAILURES)
         .map(Trouble::cause)
         .filter(cause -> !(cause instanceof PipelineException))
         .findFirst();

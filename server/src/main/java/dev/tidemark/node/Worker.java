@@ -49,8 +49,13 @@ final class Worker {
       Supplier<Run> start,
       Runnable abort) {}
 
-  /** The latest of some failures in a row. */
-  record Trouble(RuntimeException cause, int failures) {}
+  /**
+   * The latest of some failures in a row.
+   *
+   * @param alike how many of the last ones were of its kind, so that Kafka's do not count against
+   *     the source
+   */
+  record Trouble(RuntimeException cause, int failures, int alike) {}
 
   /** Starts once the predecessor, which had the same role on this node, has ended. */
   Worker(Role role, @Nullable Worker predecessor, Consumer<Throwable> onBug) {
@@ -131,7 +136,9 @@ final class Worker {
       LOG.debug("the failure of {}", role.name(), failure);
     }
     int failures = last == null ? 1 : last.failures() + 1;
-    trouble = new Trouble(failure, failures);
+    int alike =
+        last != null && last.cause().getClass() == failure.getClass() ? last.alike() + 1 : 1;
+    trouble = new Trouble(failure, failures, alike);
     return failures;
   }
 

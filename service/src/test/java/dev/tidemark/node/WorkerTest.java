@@ -58,6 +58,26 @@ class WorkerTest {
   }
 
   @Test
+  void oneFailureOfTheSourceAfterSomeOfKafkaCountsAsTheFirstOfItsKind() {
+    AtomicInteger steps = new AtomicInteger();
+    Worker worker =
+        start(
+            "a",
+            null,
+            () -> {
+              if (steps.incrementAndGet() <= 3) {
+                throw new PipelineException("the catalog is lost");
+              }
+              leased.set(false);
+              throw new SourceException("idle for too long");
+            });
+    Programs.await("it has failed four times", () -> events.size() == 8);
+    Programs.await("that is noted", () -> worker.trouble().failures() == 4);
+    stop(worker);
+    assertThat(worker.trouble().alike()).isOne();
+  }
+
+  @Test
   void aRoleDoesNotStartOverWithoutALease() {
     Worker worker =
         start(
