@@ -83,33 +83,49 @@ A node now counts as slow for a minute. That was not run again on these machines
 ## Where the time goes at full size
 
 This is f89878d3 with that minute, at default settings, on 48 brokers and 32 nodes. It chose 128 shards, and 52 partitions for each giant. The machines were taken as they came.
-0.8.0 was not run on them. Its column is [its own run](where-the-time-goes.md#after-6551495d), whose hosts stole twice as much, so **a part of the gain is the hosts'.**
+0.8.0 then ran on the same machines, whose hosts took less by then. [Its own run](where-the-time-goes.md#after-6551495d) had made 780 MB/s, so **over half of the gain against that figure is the hosts'.**
 
 | | 0.8.0 | now |
 |---|---|---|
-| **Time** | 513 s, 780 MB/s | **301 s, 1,340 MB/s.** From 40 to 260 s it made 1,530. Its output was not checked. |
-| Against [the limit](where-the-time-goes.md#the-limit) of 70 s | 7.3 times | 4.3 times |
-| Start: first rows | 18 s | 19 s |
-| Small tables live, by shard: half, 90%, last | 39, 47, 47 s | 28, 29, 38 s |
-| Giants live, by shard | 493, 513, 513 s | 296, 300, 301 s. The giants ended at 267, 272, 296, 297 and 301 s. |
-| A giant's commit: typical, slowest 1% | 210, 1,400 ms | 280, 960 ms, as means over 5 s |
+| **Time** | 370 s, 1,090 MB/s. Not checked. | **301 s, 1,340 MB/s.** From 40 to 260 s it made 1,530. Exact, over 2.01 billion rows. |
+| Against [the limit](where-the-time-goes.md#the-limit) of 70 s | 5.3 times | 4.3 times |
+| Start: first rows | 12 s | 19 s. A second of that times the brokers, and twice the shards are taken over. |
+| Small tables live, by shard: half, 90%, last | 33, 41, 41 s | 28, 29, 38 s |
+| Giants live, by shard | 353, 368, 370 s | 296, 300, 301 s |
+| The five giants ended at | 298, 306, 353, 361, 370 s | 267, 272, 296, 297, 301 s |
+| A giant's commit: typical, slowest 1%, as means over 5 s | 155, 1,480 ms | 280, 960 ms |
+| A commit of small tables | 680, 5,240 ms | 390, 630 ms |
 | A chunk's wait for its commits | | 1.6, 3.6 s |
-| Lag: typical, worst | 3.0, 9.0 s | 2.8, 5.5 s |
-| Seconds with lag over 5 s | 2.8% | 3 of 287 |
-| Brokers: computing, network, disk, stolen, idle | 22, 15, under 1, 14, 48% | 34, 25, 1, 7, 34%, from 40 to 265 s |
-| Nodes: computing, network, stolen, idle | 30, 9, 15, 46% | 45, 15, 4, 37% |
-| Readers waited for work | 67% | 84%, of twice as many |
-| Mergers for the journal, and for staged chunks | 74, 17% | 80, 12% |
-| Senders for replicas, markers, the coordinator | 48, 18, 18% | 51, 15, 18% |
-| Why the last were last | A slower machine | Waiting for others. Each giant goes at the pace of its slowest shard, so once two had ended the others could not take up their share, and the rate fell to between 700 and 1,100. |
-| Writers' p99 | 16 s | 575 ms, and 63 ms in 87 s with no node running |
+| Lag: typical, worst | 3.1, 8.8 s | 2.8, 5.5 s |
+| **Seconds with lag over 5 s** | 66 of 362 | **3 of 287** |
+| Brokers: computing, network, disk, stolen, idle | 26, 21, 0, 3, 49% | 34, 25, 1, 7, 34% |
+| Nodes: computing, network, stolen, idle | 33, 12, 2, 52% | 45, 15, 4, 37% |
+| Readers waited for work | | 84% |
+| Mergers for the journal, and for staged chunks | | 80, 12% |
+| Senders for replicas, markers, the coordinator | | 51, 15, 18% |
+| Why the last were last | | Waiting for others. Each giant goes at the pace of its slowest shard, so once two had ended the others could not take up their share, and the rate fell to between 700 and 1,100. |
+| Writers' p99, which was 63 ms in 87 s with no node running | 131 ms | 575 ms |
 
-The writers kept their rate. Their p99 was under 100 ms for the first 90 s, and rose in one stretch of about half a minute. Their own machine had 31% of its CPU stolen during the copy, so **this does not show what the copy cost them.**
+The writers kept their rate. In the new build's run their p99 was under 100 ms for 90 s, and rose in one stretch of about half a minute. Their own machine had 31% of its CPU stolen then, against 8% under 0.8.0.
+In the two shorter runs below it was 112 and 64 ms. So **these runs do not settle what the copy costs them.**
+
+## Faults and joining nodes at full size
+
+These ran on the same machines with f992c06e, and were stopped unchecked. Between the faults the first made 1,730 to 2,120 MB/s, with lag mostly under 3 s.
+
+| | worst lag, s | |
+|---|---|---|
+| A node with four shards is killed | 3.8 | The rate was back within 8 s. |
+| A broker freezes | 14.2 | Commits waited 10 s for Kafka to give it up, and the slowest 3 s more. So the target of 3 s is **missed** by about one. The rate was back 6 s later. |
+| It wakes after 30 s | 2.6 | |
+| 320 nodes of 512 MB join in 40 s, ten on each machine | 33.7 | [Nearly every shard moved.](bugs/joining-nodes-moved-every-shard.md) |
+| The same with that fix | 7.2, and over 5 for 6 s | The new JVMs filled the machines' cores for a minute. The rate fell to 200 MB/s, and was at 900 a minute after the last had started. Readers are still spread over all nodes at once. |
 
 ## What stands in the way
 
 - **Lag still passes 5 s, by half a second.** One of the three seconds was the shards' first reports, before any row. The other two were one giant's shard, while a broker that had been quick at the start had 42% of its CPU stolen.
   What is on its way when a machine slows must still pass it. Only a smaller allowance bounds that, and the rate would fall with it.
 - **A shard that moves in a busy copy costs 4 to 7 s.** So a node that slows later keeps its shards.
+- **Nodes that start on busy machines take the cores of those at work.** Ten on four cores still break the promise.
 - **The machines are now two thirds busy,** and a quarter of the brokers' time is the network's. At this cost for each row, all their cores would give about 2,300 MB/s. The start and the tail took the whole from 1,530 to 1,340.
 - **A table's own pace is about 310 MB/s,** as 48 chunks are on their way for 2.5 s. That is why the tail is slow, and it is under the 420 MB/s that 6 TB in four hours needs, unless that table has more of the shards.
