@@ -74,3 +74,5 @@ A developer (a model) who had written none of these read the tests that changed 
 | The checker accepts `detached`, and former types | **Slightly looser.** It accepts that origin in any topic, and takes a record's word for a value's former type. To mend it, allow the origin only in an events topic, and former types only in the `before` of a record with an origin. |
 
 `BrokerMonitorIT` has its 20 s again. The others that are called weaker have not been mended.
+
+A line of set-up that had been added to `MovedLeaderIT` demanded that all brokers know two topics as soon as they were made, and failed once. It now waits for that. No assertion of 0.8.0's test has changed.

@@ -127,5 +127,7 @@ These ran on the same machines with f992c06e, and were stopped unchecked. Betwee
   What is on its way when a machine slows must still pass it. Only a smaller allowance bounds that, and the rate would fall with it.
 - **A shard that moves in a busy copy costs 4 to 7 s.** So a node that slows later keeps its shards.
 - **Nodes that start on busy machines take the cores of those at work.** Ten on four cores still break the promise.
+- **One far broker of three keeps 41 to 45% of the rate,** and the target is 70%. It holds a replica of everything, so no placement avoids it, and a chunk [waits 2.1 s there with nothing queued](slow-brokers.md#a-far-broker).
+  [That copy](../docs/benchmarks.md#one-table-beside-busy-topics) is 3 to 6% slower than under 0.8.0 on a quiet host, probably as the allowance now stops at a lag of 3.5 s. `copy-beside-topics` was not timed.
 - **The machines are now two thirds busy,** and a quarter of the brokers' time is the network's. At this cost for each row, all their cores would give about 2,300 MB/s. The start and the tail took the whole from 1,530 to 1,340.
 - **A table's own pace is about 310 MB/s,** as 48 chunks are on their way for 2.5 s. That is why the tail is slow, and it is under the 420 MB/s that 6 TB in four hours needs, unless that table has more of the shards.

@@ -300,7 +300,8 @@ class MovedLeaderIT {
       Function<List<String>, Set<String>> confirm =
           names -> clients.brokerClients().use(on -> TopicMetadata.present(on, names));
       List<String> both = List.of("needs2", "needs3");
-      assertThat(confirm.apply(both)).containsAll(both);
+      // Brokers hear of a topic only after it has been made.
+      Observe.await(() -> confirm.apply(both).containsAll(both));
       brokers.getLast().close();
       Observe.await(() -> clients.lostBrokers().contains(2));
 
